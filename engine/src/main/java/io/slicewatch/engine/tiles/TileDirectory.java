@@ -30,6 +30,8 @@ final class TileDirectory {
   /** How many pairs of a print and a run are looked up together. */
   private static final int PAIRS = 256;
 
+  private static final int RECENT_HASHES = 2048;
+
   /** One call of {@link #tidy} looks at so many slices, and packs about so many entries. */
   private static final int TIDIED_SLICES = 256;
 
@@ -55,6 +57,24 @@ final class TileDirectory {
 
     /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
     long touched;
+
+    /** Some hashes that have been looked up, each followed by the search that it was in. */
+    private final long[] recent = new long[2 * RECENT_HASHES];
+
+    private long searches;
+
+    long newSearch() {
+      return ++searches;
+    }
+
+    /** A busy key comes thousands of times in a pass. This may miss that one is repeated. */
+    private boolean repeats(long search, long hash) {
+      int at = 2 * ((int) hash & (RECENT_HASHES - 1));
+      long difference = (recent[at] ^ hash) | (recent[at + 1] ^ search);
+      recent[at] = hash;
+      recent[at + 1] = search;
+      return difference == 0;
+    }
   }
 
   private static final class Slice {
@@ -155,7 +175,7 @@ final class TileDirectory {
     scratch.order = scratch.order.length < rows ? new int[rows + rows / 4] : scratch.order;
     int[] starts = new int[slices.length + 1];
     for (int number = 0; number < rows; number++) {
-      starts[(int) (print(prints, number) >>> shift)] += tile.has(number) ? 1 : 0;
+      starts[(int) (print(prints, number) >>> shift)] += tile.oneIfHas(number);
     }
     Arrays.setAll(starts, place -> starts[place] + (place == 0 ? 0 : starts[place - 1]));
     for (int number = 0; number < rows; number++) {
@@ -279,12 +299,15 @@ final class TileDirectory {
     throw new IllegalStateException("a row of a tile is not in the directory");
   }
 
-  /** Gives each tile that may have a row with one of some hashes, each xor a mask. */
-  void find(long[] hashes, int from, int to, long xor, Finder finder) {
+  /** Gives each tile that may have a row with one of some hashes, each xor a mask. It may leave out a hash that has come before in the same search. */
+  void find(long[] hashes, int from, int to, long xor, long search, Finder finder) {
     voidLeaving();
     int pairs = 0;
     for (int i = from; i < to; i++) {
       long hash = hashes[i] ^ xor;
+      if (scratch.repeats(search, hash)) {
+        continue;
+      }
       long print = print(hash);
       List<PrintRun> runs = sliceOf(print).runs;
       for (int run = 0; run < runs.size(); run++) {

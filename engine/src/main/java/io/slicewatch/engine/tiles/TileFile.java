@@ -8,6 +8,7 @@ import io.slicewatch.engine.memory.DamagedTileException;
 import io.slicewatch.engine.memory.TileFiles;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * What is known of one tile's file. None of it changes, so any thread may read the file through it.
  *
  * <pre>
- * file    = the rows by hash, the rows by due time, the lists of children by parent, the lists
+ * file    = the rows by hash, the list by due time, the lists of children by parent, the lists
  *           by time (each a TimeList), prints, footer, a TileParity of all that
  * by hash = blocks of rows, as a TileIndex cuts them. A row's number is its place here
- * by due  = blocks of { a row's number (varint), a copy of that row }
+ * by due  = blocks of the numbers (varints) of the rows that are ever due
  * lists   = blocks of rows, whose hash is a parent's and whose value is its children's numbers,
  *           each less the one before (varints)
  * prints  = one block: for each row, what a TileDirectory stores of its hash
@@ -28,12 +29,14 @@ import org.jspecify.annotations.Nullable;
  * block   = CRC32C (4), bytes. The checksum also covers the file's salt and the block's offset
  * </pre>
  *
- * Rows that are ever due are stored twice. So a key's row takes one read, and timers read their
- * rows in order, with no index in memory and no file that must be rewritten in time.
+ * Timers find their rows by the list, with no index in memory and no file that must be rewritten in
+ * time.
  */
 final class TileFile {
   static final int VERSION = 1;
   static final int CHECKSUM_BYTES = Integer.BYTES;
+
+  static final int ROWS_IN_A_DUE_BLOCK = 128;
 
   /** The kinds of the lists of children. */
   static final long[] ONE_KIND = {0};
@@ -78,7 +81,7 @@ final class TileFile {
   final TileIndex rows;
   final @Nullable TileIndex parents;
 
-  /** For each block of rows by due time, its first row's tick, and its offset. The end follows. */
+  /** For each block of the list by due time, its first row's tick, and its offset. The end follows. */
   final long[] dueTicks;
 
   private final int[] dueOffsets;
@@ -131,7 +134,7 @@ final class TileFile {
 
   /** Its array has a word to spare, since keys and rows are read by words. */
   private TileFiles.Read read(int from, int to) {
-    return new TileFiles.Read(label.name, from, new byte[to - from + Long.BYTES]);
+    return new TileFiles.Read(label.name, from, new byte[to - from + Long.BYTES], 0, to - from);
   }
 
   /** Returns the read of some blocks of one of the file's indexes. */
@@ -143,8 +146,22 @@ final class TileFile {
     return read(list.offsets()[block], list.offsets()[block + 1]);
   }
 
-  TileFiles.Read readDue(int block) {
-    return read(dueOffsets[block], dueOffsets[block + 1]);
+  TileFiles.Read readDue(int fromBlock, int toBlock) {
+    return read(dueOffsets[fromBlock], dueOffsets[toBlock]);
+  }
+
+  /** Returns the first block by due time that starts after a tick, or their count. */
+  int dueBlockAfter(long tick) {
+    int low = 0;
+    for (int high = dueTicks.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (dueTicks[middle] <= tick) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   /** Returns the block of prints, with its checksum. */
@@ -158,9 +175,8 @@ final class TileFile {
 
   /** Checks a read of one block, and returns a reader of that. */
   ByteReader open(TileFiles.Read done) {
-    int length = done.into().length - Long.BYTES;
-    check(done, 0, length);
-    return new ByteReader(done.into(), CHECKSUM_BYTES, length - CHECKSUM_BYTES);
+    check(done, done.at(), done.at() + done.length());
+    return new ByteReader(done.into(), done.at() + CHECKSUM_BYTES, done.length() - CHECKSUM_BYTES);
   }
 
   private void check(TileFiles.Read done, int from, int to) {
@@ -179,30 +195,43 @@ final class TileFile {
   private boolean isSound(TileFiles.Read done, int from, int to) {
     int at = from + CHECKSUM_BYTES;
     return Bytes.getInt(done.into(), from)
-        == checksum(label.salt, (int) done.position() + from, done.into(), at, to - at);
+        == checksum(label.salt, (int) done.position() + from - done.at(), done.into(), at, to - at);
+  }
+
+  /** Checks one block, with rows, among those that have been read. Returns where its rows start. */
+  int checkBlock(TileFiles.Read done, TileIndex index, int block) {
+    int shift = done.at() - (int) done.position();
+    check(done, index.offset(block) + shift, index.offset(block + 1) + shift);
+    return index.offset(block) + shift + CHECKSUM_BYTES;
+  }
+
+  long[] kindsIn(TileIndex index) {
+    return index.equals(rows) ? kinds : ONE_KIND;
   }
 
   /** Checks one block among those that have been read, and visits its rows. */
   void visit(TileFiles.Read done, TileIndex index, int block, TileRow row, RowSeer seer) {
-    int at = index.offset(block) - (int) done.position();
-    int end = index.offset(block + 1) - (int) done.position();
-    if (at < end) {
-      check(done, at, end);
-      long[] kindsHere = index.equals(rows) ? kinds : ONE_KIND;
-      at += CHECKSUM_BYTES;
-      for (int number = index.firstRow(block); at < end; number++) {
+    int end = index.firstRow(block + 1);
+    if (index.firstRow(block) < end) {
+      long[] kindsHere = kindsIn(index);
+      int at = checkBlock(done, index, block);
+      for (int number = index.firstRow(block); number < end; number++) {
         at = row.read(done.into(), at, kindsHere);
         seer.see(number, row);
       }
     }
   }
 
-  /** Does the same for a block of rows by due time. */
-  void visitDue(TileFiles.Read done, TileRow row, RowSeer seer) {
-    for (ByteReader in = open(done); in.hasMore(); ) {
-      int number = in.readCount();
-      in.skip(row.read(in.array(), in.position(), kinds) - in.position());
-      seer.see(number, row);
+  /** Checks what {@link #readDue} has read, and visits the rows' numbers. */
+  void visitDue(TileFiles.Read done, int fromBlock, int toBlock, IntConsumer seer) {
+    for (int block = fromBlock; block < toBlock; block++) {
+      int at = dueOffsets[block] - dueOffsets[fromBlock];
+      int end = dueOffsets[block + 1] - dueOffsets[fromBlock];
+      check(done, at, end);
+      ByteReader in = new ByteReader(done.into(), at + CHECKSUM_BYTES, end - at - CHECKSUM_BYTES);
+      while (in.hasMore()) {
+        seer.accept(in.readCount());
+      }
     }
   }
 
@@ -229,17 +258,13 @@ final class TileFile {
     }
   }
 
-  void scanDue(int block, RowSeer seer) {
-    TileFiles.Read read = readDue(block);
-    files.read(List.of(read));
-    visitDue(read, new TileRow(), seer);
-  }
-
-  /** Checks the rows by due time and the lists, and counts the due rows. */
+  /** Checks all the lists, and counts the due rows. */
   int checkOtherBlocks() {
     int[] due = {0};
-    for (int block = 0; block < dueTicks.length; block++) {
-      scanDue(block, (_, _) -> due[0]++);
+    if (dueTicks.length > 0) {
+      TileFiles.Read all = readDue(0, dueTicks.length);
+      files.read(List.of(all));
+      visitDue(all, 0, dueTicks.length, _ -> due[0]++);
     }
     if (parents != null) {
       scan(parents, 0, parents.blocks, (_, _) -> {});

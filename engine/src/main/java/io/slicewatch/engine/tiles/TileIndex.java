@@ -20,6 +20,7 @@ import java.util.function.IntConsumer;
 final class TileIndex {
   private static final int ROWS_IN_A_BLOCK = 32;
   private static final int MOST_BYTES_IN_A_BLOCK = 4096;
+  private static final int MOST_GUESSES = 6;
 
   /** The least and the greatest hash, unsigned. */
   final long first;
@@ -30,6 +31,7 @@ final class TileIndex {
 
   private final int shift;
   private final long scale;
+  private final float blocksPerRow;
   private final int storedBytes;
   private final LargePage memory;
 
@@ -40,6 +42,7 @@ final class TileIndex {
     this.shift = Long.numberOfLeadingZeros(last - first);
     this.scale = scale;
     this.blocks = blockOf(last) + 1;
+    this.blocksPerRow = (float) blocks / rows;
     this.storedBytes = (blocks + 1) * Long.BYTES + (hasTags ? rows * Short.BYTES : 0);
     this.memory = LargePage.unaligned(storedBytes + Short.BYTES);
   }
@@ -112,17 +115,27 @@ final class TileIndex {
     return Memory.getInt(blockAt(block) + Integer.BYTES);
   }
 
-  int blockOfRow(int row) {
-    int low = 0;
-    for (int high = blocks; high - low > 1; ) {
-      int middle = (low + high) >>> 1;
-      if (firstRow(middle) <= row) {
-        low = middle;
+  /**
+   * Returns a row's block, which is not before one that is given. Rows are spread evenly, so it
+   * guesses by their numbers a few times before it halves what is left.
+   */
+  int blockOfRow(int row, int leastBlock) {
+    int low = leastBlock;
+    int high = blocks;
+    for (int block = low, guesses = 0; ; guesses++) {
+      int beyond = row - firstRow(block);
+      if (beyond < 0) {
+        high = block;
+      } else if (row >= firstRow(block + 1)) {
+        low = block + 1;
       } else {
-        high = middle;
+        return block;
       }
+      block =
+          guesses < MOST_GUESSES
+              ? Math.clamp(block + (long) (beyond * blocksPerRow), low, high - 1)
+              : (low + high) >>> 1;
     }
-    return low;
   }
 
   /** Gives each row that may have a hash. The index must have tags. */

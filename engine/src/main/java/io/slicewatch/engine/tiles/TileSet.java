@@ -7,6 +7,7 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.memory.DamagedTileException;
 import io.slicewatch.engine.memory.TableFullException;
 import io.slicewatch.engine.memory.TileFiles;
+import io.slicewatch.engine.tiles.TileReader.Naming;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,21 +39,22 @@ import org.jspecify.annotations.Nullable;
  * the tiles in which it has none, so the rows of one that trails can wait in tiles of their own.
  */
 public final class TileSet implements AutoCloseable {
-  /** How many blocks are read side by side. */
-  private static final int READS_AT_ONCE = 512;
+  /** How many lists of children, or tiles' lists of due rows, are read side by side. */
+  private static final int LISTS_AT_ONCE = 64;
 
-  private static final int DUE_READS_AT_ONCE = 64;
+  /**
+   * When a tile's first row is due, those of the next two seconds come with it. They lie all over
+   * the tile, so that it is read a few times at most if it was filled in a few seconds.
+   */
+  private static final long WAVE_TICKS = 256;
+
+  private static final int MOST_DUE_AT_ONCE = 1 << 16;
 
   /** After a tile could not be written, so many calls of {@link #tidy} pass before the next try. */
   private static final int CALLS_AFTER_FAILURE = 8;
 
   /** With so many small tiles, new ones wait for the fold that is under way. */
   static final int MOST_SMALL_TILES = 6 * TileFold.TILES;
-
-  /** A wanted row is named by its tile's slot, above its block, above a tag of these bits. */
-  private static final int TAG_BITS = Character.SIZE;
-
-  private static final int SLOT_SHIFT = TAG_BITS + TileBatch.ROW_BITS + 1;
 
   final TileSpace space;
 
@@ -192,42 +194,29 @@ public final class TileSet implements AutoCloseable {
     return remove(tile, number, TileDirectory.print(row.hash));
   }
 
-  private static long name(Tile tile, int block, long tag) {
-    return (long) tile.slot << SLOT_SHIFT | (long) block << TAG_BITS | (char) tag;
-  }
-
-  private static int blockOf(long name) {
-    return (int) ((name & ((1L << SLOT_SHIFT) - 1)) >>> TAG_BITS);
-  }
-
   private Tile tileOf(long name) {
-    return requireNonNull(bySlot[(int) (name >>> SLOT_SHIFT)]);
-  }
-
-  /** Names a row by its number, which is then the tag, counted from its block's first. */
-  private static long nameByNumber(Tile tile, TileIndex index, int number) {
-    int block = index.blockOfRow(number);
-    return name(tile, block, number - index.firstRow(block));
+    return requireNonNull(bySlot[TileReader.slotOf(name)]);
   }
 
   /** Some rows that are to be read together. It is good until the set is tidied or gets a tile. */
   public final class Wanted {
     private final LongStream.Builder rows = LongStream.builder();
+    private final long search = space.scratch.newSearch();
 
     /** Adds the rows that may have some hashes, each xor a mask. */
     public Wanted withHashes(long[] hashes, int from, int to, long xor) {
-      directory.find(hashes, from, to, xor, this::add);
+      directory.find(hashes, from, to, xor, search, this::add);
       return this;
     }
 
     private void add(int slot, long hash) {
       Tile tile = requireNonNull(bySlot[slot]);
       if (tile.file.rows.spans(hash)) {
-        rows.add(name(tile, tile.file.rows.blockOf(hash), hash));
+        rows.add(TileReader.byHash(tile, tile.file.rows.blockOf(hash), hash));
       }
     }
 
-    public void take(Consumer<TileRow> taker) {
+    public void take(RowTaker taker) {
       read(rows.build().toArray(), Naming.ROW_BY_HASH, taking(taker));
     }
 
@@ -240,29 +229,23 @@ public final class TileSet implements AutoCloseable {
     return new Wanted();
   }
 
-  private enum Naming {
-    ROW_BY_HASH,
-    ROW_BY_NUMBER,
-    LIST_BY_NUMBER;
+  private TileReader.Visitor taking(RowTaker taker) {
+    return new TileReader.Visitor() {
+      @Override
+      public void visit(Tile tile, int number, TileRow row) {
+        if (take(tile, number, row)) {
+          taker.take(row);
+        }
+      }
 
-    TileIndex indexOf(Tile tile) {
-      return this == LIST_BY_NUMBER ? requireNonNull(tile.file.parents) : tile.file.rows;
-    }
-  }
-
-  private interface Visitor {
-    void visit(Tile tile, int number, TileRow row);
-  }
-
-  private Visitor taking(Consumer<TileRow> taker) {
-    return (tile, number, row) -> {
-      if (take(tile, number, row)) {
-        taker.accept(row);
+      @Override
+      public void expect(long[] hashes, int count) {
+        taker.expect(hashes, count);
       }
     };
   }
 
-  private Visitor seeing(Consumer<TileRow> seer) {
+  private static TileReader.Visitor seeing(Consumer<TileRow> seer) {
     return (tile, number, row) -> {
       if (tile.has(number)) {
         seer.accept(row);
@@ -270,47 +253,12 @@ public final class TileSet implements AutoCloseable {
     };
   }
 
-  /** Visits the rows that have some names, once each. */
-  private void read(long[] wanted, Naming naming, Visitor visitor) {
-    Arrays.sort(wanted);
-    TileRow row = new TileRow();
-    for (int next = 0; next < wanted.length; ) {
-      int from = next;
-      List<TileFiles.Read> reads = new ArrayList<>();
-      for (; next < wanted.length && reads.size() < READS_AT_ONCE; next = endOfBlock(wanted, next)) {
-        Tile tile = tileOf(wanted[next]);
-        int block = blockOf(wanted[next]);
-        reads.add(tile.file.read(naming.indexOf(tile), block, block + 1));
-      }
-      files.read(reads);
-      for (TileFiles.Read done : reads) {
-        int start = from;
-        int end = endOfBlock(wanted, start);
-        Tile tile = tileOf(wanted[start]);
-        TileIndex index = naming.indexOf(tile);
-        int block = blockOf(wanted[start]);
-        tile.file.visit(
-            done,
-            index,
-            block,
-            row,
-            (number, read) -> {
-              long tag = naming == Naming.ROW_BY_HASH ? read.hash : number - index.firstRow(block);
-              if (Arrays.binarySearch(wanted, start, end, name(tile, block, tag)) >= 0) {
-                visitor.visit(tile, number, read);
-              }
-            });
-        from = end;
-      }
+  private void read(long[] names, Naming naming, TileReader.Visitor visitor) {
+    if (names.length > 0) {
+      TileReader reader = space.idleReaders.isEmpty() ? new TileReader() : space.idleReaders.pop();
+      reader.read(this::tileOf, names, naming, visitor);
+      space.idleReaders.push(reader);
     }
-  }
-
-  private static int endOfBlock(long[] names, int start) {
-    int end = start + 1;
-    while (end < names.length && names[end] >>> TAG_BITS == names[start] >>> TAG_BITS) {
-      end++;
-    }
-    return end;
   }
 
   /**
@@ -318,22 +266,19 @@ public final class TileSet implements AutoCloseable {
    *
    * @return false if it stopped after about {@code mostRows}, and must be called again
    */
-  public boolean takeChildren(int[] parents, int mostRows, Consumer<TileRow> taker) {
+  public boolean takeChildren(int[] parents, int mostRows, RowTaker taker) {
     long[] lists = findLists(parents);
     int taken = 0;
-    for (int from = 0; from < lists.length; from += DUE_READS_AT_ONCE) {
+    for (int from = 0; from < lists.length; from += LISTS_AT_ONCE) {
       long[] some =
-          Arrays.copyOfRange(lists, from, Math.min(lists.length, from + DUE_READS_AT_ONCE));
+          Arrays.copyOfRange(lists, from, Math.min(lists.length, from + LISTS_AT_ONCE));
       long[] children = children(some, mostRows - taken + 1L);
       read(children, Naming.ROW_BY_NUMBER, taking(taker));
       taken += children.length;
       if (taken > mostRows) {
         return false;
       }
-      for (long list : some) {
-        Tile tile = tileOf(list);
-        tile.emptyLists.set(Naming.LIST_BY_NUMBER.indexOf(tile).firstRow(blockOf(list)) + (char) list);
-      }
+      Arrays.stream(some).forEach(list -> tileOf(list).emptyLists.set((int) list));
     }
     return true;
   }
@@ -353,7 +298,7 @@ public final class TileSet implements AutoCloseable {
             TileWriter.hashOfParent(parents[parent]),
             list -> {
               if (!tile.emptyLists.get(list)) {
-                lists.add(nameByNumber(tile, index, list));
+                lists.add(TileReader.byNumber(tile, list));
               }
             });
       }
@@ -373,7 +318,7 @@ public final class TileSet implements AutoCloseable {
           for (int number = 0; in.hasMore() && left[0] > 0; ) {
             number += in.readCount();
             if (tile.has(number)) {
-              children.add(nameByNumber(tile, tile.file.rows, number));
+              children.add(TileReader.byNumber(tile, number));
               left[0]--;
             }
           }
@@ -389,7 +334,7 @@ public final class TileSet implements AutoCloseable {
    * @return the time by which none of its rows is due any more, which may be after {@code untilNs}
    */
   public long takeDue(
-      int owner, long leastNs, long untilNs, int mostRows, Consumer<TileRow> taker) {
+      int owner, long leastNs, long untilNs, int mostRows, RowTaker taker) {
     long lastNs = Math.min(untilNs, TileRow.NEVER - 1);
     askedNs = Math.max(askedNs, lastNs);
     if (firstDueNs > lastNs) {
@@ -404,39 +349,57 @@ public final class TileSet implements AutoCloseable {
         othersDueNs = Math.min(othersDueNs, tile.firstDueNs());
       }
     }
-    int[] taken = {0};
-    TileRow row = new TileRow();
-    while (true) {
-      long limitNs = taken[0] < mostRows ? lastNs : Math.min(leastNs, lastNs);
-      List<Tile> read = new ArrayList<>();
-      List<TileFiles.Read> reads = new ArrayList<>();
-      while (reads.size() < DUE_READS_AT_ONCE
+    for (long taken = 0; ; ) {
+      long limitNs = taken < mostRows ? lastNs : Math.min(leastNs, lastNs);
+      long wanted = taken < mostRows ? mostRows - taken : Long.MAX_VALUE;
+      List<DueBlocks> waves = new ArrayList<>();
+      while (waves.size() < LISTS_AT_ONCE
+          && (waves.isEmpty() || listedRows(waves) < Math.min(wanted, MOST_DUE_AT_ONCE))
           && !queue.isEmpty()
           && queue.element().firstDueNs() <= limitNs) {
         Tile tile = queue.remove();
-        read.add(tile);
-        reads.add(tile.file.readDue(tile.dueBlock++));
+        int end = tile.file.dueBlockAfter(tile.file.dueTicks[tile.dueBlock] + WAVE_TICKS);
+        waves.add(new DueBlocks(tile, tile.dueBlock, end));
+        tile.dueBlock = end;
         queue.add(tile);
       }
-      if (reads.isEmpty()) {
+      if (waves.isEmpty()) {
         long ownDueNs = queue.isEmpty() ? TileRow.NEVER : queue.element().firstDueNs();
         firstDueNs = Math.min(ownDueNs, othersDueNs);
         return ownDueNs - 1;
       }
-      files.read(reads);
-      for (int i = 0; i < reads.size(); i++) {
-        Tile tile = read.get(i);
-        tile.file.visitDue(
-            reads.get(i),
-            row,
-            (number, due) -> {
-              if (take(tile, number, due)) {
-                taken[0]++;
-                taker.accept(due);
-              }
-            });
-      }
+      long[] names = namesIn(waves);
+      read(names, Naming.ROW_BY_NUMBER, taking(taker));
+      taken += names.length;
     }
+  }
+
+  /** Some blocks of a tile's list by due time. */
+  private record DueBlocks(Tile tile, int from, int to) {}
+
+  private static long listedRows(List<DueBlocks> some) {
+    return some.stream().mapToLong(each -> each.to - each.from).sum() * TileFile.ROWS_IN_A_DUE_BLOCK;
+  }
+
+  /** Returns the names of the rows that are left of some blocks. */
+  private long[] namesIn(List<DueBlocks> some) {
+    List<TileFiles.Read> reads =
+        some.stream().map(each -> each.tile.file.readDue(each.from, each.to)).toList();
+    files.read(reads);
+    LongStream.Builder names = LongStream.builder();
+    for (int i = 0; i < reads.size(); i++) {
+      Tile tile = some.get(i).tile;
+      tile.file.visitDue(
+          reads.get(i),
+          some.get(i).from,
+          some.get(i).to,
+          number -> {
+            if (tile.has(number)) {
+              names.add(TileReader.byNumber(tile, number));
+            }
+          });
+    }
+    return names.build().toArray();
   }
 
   /** Sees the rows that may be due by a time, until the seer returns false. Then so does this. */
@@ -444,12 +407,14 @@ public final class TileSet implements AutoCloseable {
     boolean[] goesOn = {true};
     for (int i = 0; firstDueNs <= untilNs && i < tiles.size() && goesOn[0]; i++) {
       Tile tile = tiles.get(i);
-      long[] ticks = tile.file.dueTicks;
-      for (int block = tile.dueBlock;
-          goesOn[0] && block < ticks.length && ticks[block] << TileRow.TICK_BITS <= untilNs;
-          block++) {
-        tile.file.scanDue(
-            block, (number, row) -> goesOn[0] = goesOn[0] && (!tile.has(number) || seer.test(row)));
+      int end = tile.file.dueBlockAfter(untilNs >> TileRow.TICK_BITS);
+      // The first few rows go alone, since the seer may want only one.
+      for (int from = tile.dueBlock, to; goesOn[0] && from < end; from = to) {
+        to = from == tile.dueBlock ? from + 1 : end;
+        read(
+            namesIn(List.of(new DueBlocks(tile, from, to))),
+            Naming.ROW_BY_NUMBER,
+            (_, _, row) -> goesOn[0] = goesOn[0] && seer.test(row));
       }
     }
     return goesOn[0];
@@ -473,7 +438,7 @@ public final class TileSet implements AutoCloseable {
   }
 
   /** Takes one tile's rows of some kinds, and tells whether any tile could have some. */
-  public boolean takeSomeOf(LongPredicate kinds, Consumer<TileRow> taker) {
+  public boolean takeSomeOf(LongPredicate kinds, RowTaker taker) {
     Tile tile = tiles.stream().filter(each -> each.mayHaveKind(kinds)).findFirst().orElse(null);
     if (tile != null) {
       tile.file.scan(
@@ -482,7 +447,7 @@ public final class TileSet implements AutoCloseable {
           tile.file.rows.blocks,
           (number, row) -> {
             if (kinds.test(row.kind) && take(tile, number, row)) {
-              taker.accept(row);
+              taker.take(row);
             }
           });
       Arrays.stream(tile.file.kinds).filter(kinds).forEach(tile.emptyKinds::add);

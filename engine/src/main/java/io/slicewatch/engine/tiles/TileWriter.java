@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** Writes one batch as a {@link TileFile}, and reads it back. It runs on any one thread. */
 final class TileWriter {
   private static final int WRITE_BYTES = 256 << 10;
-  private static final int DUE_BLOCK_BYTES = 8 << 10;
   private static final int FETCHED_ROWS = 128;
   private static final int SAMPLES = 16;
   private static final int MOST_SAMPLE_BYTES = 256;
@@ -130,21 +129,16 @@ final class TileWriter {
     for (int i = 0; i < numbers.length; i++) {
       batch.read(i, row);
       if (row.dueTick >= 0) {
-        due[dueRows++] = row.dueTick << TileBatch.ROW_BITS | i;
+        due[dueRows++] = row.dueTick << TileBatch.ROW_BITS | numbers[i];
       }
     }
     Arrays.sort(due, 0, dueRows);
-    int[] order = new int[dueRows];
-    Arrays.setAll(order, next -> (int) due[next] & ((1 << TileBatch.ROW_BITS) - 1));
-    int[] numbersInOrder = new int[dueRows];
-    Arrays.setAll(numbersInOrder, next -> numbers[order[next]]);
     for (int next = 0; next < dueRows; ) {
       dueTicks.add(due[next] >>> TileBatch.ROW_BITS);
       dueOffsets.add(offset());
       startBlock();
-      for (; next < dueRows && out.size() - blockAt < DUE_BLOCK_BYTES; next++) {
-        out.writeVarint(numbersInOrder[next]);
-        copyInOrder(batch, order, next);
+      for (int end = Math.min(dueRows, next + TileFile.ROWS_IN_A_DUE_BLOCK); next < end; next++) {
+        out.writeVarint(due[next] & ((1 << TileBatch.ROW_BITS) - 1));
       }
       endBlock();
     }

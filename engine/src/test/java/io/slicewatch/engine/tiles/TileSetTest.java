@@ -56,11 +56,13 @@ class TileSetTest {
       assertThat(model.values().stream().noneMatch(row -> row.dueNs <= clearNs)).isTrue();
       nowNs = Math.min(clearNs, nowNs + SECOND);
     }
-    for (int round = 0; round < 10; round++) {
+    for (long before = -1; before < files.bytesWritten; ) {
+      before = files.bytesWritten;
+      set.tidy();
       files.runJobs();
       set.tidy();
     }
-    assertThat(set.tiles.stream().filter(tile -> TileFold.isSmall(tile, fullBytes)).count())
+    assertThat(smallTiles())
         .as("small tiles, once the folds have caught up")
         .isLessThan(3L * TileFold.TILES);
     assertThat(set.tiles.stream().mapToLong(tile -> tile.file.rows.rows).sum())
@@ -80,7 +82,7 @@ class TileSetTest {
       write(5, 0);
       set.tidy();
     }
-    assertThat(set.tiles).hasSize(TileSet.MOST_SMALL_TILES);
+    assertThat(smallTiles()).isEqualTo(TileSet.MOST_SMALL_TILES);
 
     files.runJobs();
     set.tidy();
@@ -106,6 +108,26 @@ class TileSetTest {
     set.want().withHashes(hashes, 0, hashes.length, 0).take(row -> taken.add(row.hash));
     assertThat(taken.stream().mapToLong(hash -> hash).sorted().toArray())
         .isEqualTo(Arrays.stream(hashes).sorted().toArray());
+  }
+
+  @Test
+  void rowsWithDeadlinesAreStoredOnceAndATileOfAFewSecondsIsReadAFewTimes() {
+    TileBatch batch = new TileBatch(0);
+    for (int row = 0; row < 50_000; row++) {
+      batch.add(random.nextLong(), 1, 100 * SECOND + row * 100_000L, new int[0], 60);
+    }
+    set.write(batch).finish(_ -> true);
+    assertThat(files.bytesWritten).isLessThan(batch.bytes() * 5L / 4);
+
+    files.lacksRoom = true;
+    files.bytesRead = 0;
+    int[] taken = {0};
+    for (long untilNs = 99 * SECOND; untilNs < 106 * SECOND; untilNs += SECOND / 20) {
+      set.takeDue(0, untilNs, untilNs, 1000, _ -> taken[0]++);
+      long due = Math.clamp((untilNs - 100 * SECOND) / 100_000, 0, 50_000);
+      assertThat((long) taken[0]).isBetween(due, due + 25_000);
+    }
+    assertThat(files.bytesRead).isLessThan(3 * files.bytesWritten);
   }
 
   @Test
@@ -233,6 +255,10 @@ class TileSetTest {
 
     assertThat(files.reads).isLessThan(rows / 2000);
     assertThat((space.offHeapBytes() + space.heapBytes()) / (double) rows).isLessThan(3.2);
+  }
+
+  private long smallTiles() {
+    return set.tiles.stream().filter(tile -> TileFold.isSmall(tile, fullBytes)).count();
   }
 
   /** The hashes share so many top bits, as those of one shard do. */
