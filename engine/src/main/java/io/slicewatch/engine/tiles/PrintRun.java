@@ -22,6 +22,7 @@ import java.util.Arrays;
 final class PrintRun {
   /** With a print's bits these make 56, so an entry is read and written as one word. */
   static final int SLOT_BITS = 22;
+
   static final long SLOT_MASK = (1L << SLOT_BITS) - 1;
 
   private static final int COUNT_SHIFT = 5;
@@ -66,7 +67,8 @@ final class PrintRun {
     this.marks = counts + countBytes;
     this.rests = marks + markBytes;
     for (int group = 1; group << COUNT_SHIFT < buckets; group++) {
-      Memory.putInt(counts + (long) group * Integer.BYTES, scratch.ends[(group << COUNT_SHIFT) - 1]);
+      Memory.putInt(
+          counts + (long) group * Integer.BYTES, scratch.ends[(group << COUNT_SHIFT) - 1]);
     }
     pack(scratch.sorted);
   }

@@ -299,7 +299,10 @@ final class TileDirectory {
     throw new IllegalStateException("a row of a tile is not in the directory");
   }
 
-  /** Gives each tile that may have a row with one of some hashes, each xor a mask. It may leave out a hash that has come before in the same search. */
+  /**
+   * Gives each tile that may have a row with one of some hashes, each xor a mask. It may leave out
+   * a hash that has come before in the same search.
+   */
   void find(long[] hashes, int from, int to, long xor, long search, Finder finder) {
     voidLeaving();
     int pairs = 0;

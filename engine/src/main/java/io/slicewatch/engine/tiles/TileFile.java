@@ -81,7 +81,9 @@ final class TileFile {
   final TileIndex rows;
   final @Nullable TileIndex parents;
 
-  /** For each block of the list by due time, its first row's tick, and its offset. The end follows. */
+  /**
+   * For each block of the list by due time, its first row's tick, and its offset. The end follows.
+   */
   final long[] dueTicks;
 
   private final int[] dueOffsets;

@@ -51,7 +51,9 @@ final class TileFold {
         .filter(tile -> isSmall(tile, fullBytes))
         .sorted(Comparator.comparingLong(Tile::liveBytes))
         .forEach(tile ->
-            smallByClass.computeIfAbsent(classOf.applyAsLong(tile), _ -> new ArrayList<>()).add(tile));
+            smallByClass
+                .computeIfAbsent(classOf.applyAsLong(tile), _ -> new ArrayList<>())
+                .add(tile));
     for (List<Tile> small : smallByClass.values()) {
       for (int from = 0; from + TILES <= small.size(); from++) {
         long mostBytes = Math.max(fullBytes / 64, 4 * small.get(from).liveBytes());

@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Idle rows on disk, which are found by their hashes, by their parents and by when they are due.
  * Memory keeps about 3 bytes for each. It is for the engine's thread, and writes on others.
  *
- * <p>A row is written once. Its tile is {@linkplain TileFold folded} with others only if it is small,
- * or many of its rows have left, since a {@link TileDirectory} finds rows among any number of tiles.
+ * <p>A row is written once. Its tile is {@linkplain TileFold folded} with others only if it is
+ * small, or many of its rows have left, since a {@link TileDirectory} finds rows among any number
+ * of tiles.
  *
  * <p>A row is either <em>taken</em>, and is then the caller's, or only <em>seen</em>. One that is
  * asked for by a hash may be another's with a like hash. Whoever sees rows may ask for more
@@ -270,8 +271,7 @@ public final class TileSet implements AutoCloseable {
     long[] lists = findLists(parents);
     int taken = 0;
     for (int from = 0; from < lists.length; from += LISTS_AT_ONCE) {
-      long[] some =
-          Arrays.copyOfRange(lists, from, Math.min(lists.length, from + LISTS_AT_ONCE));
+      long[] some = Arrays.copyOfRange(lists, from, Math.min(lists.length, from + LISTS_AT_ONCE));
       long[] children = children(some, mostRows - taken + 1L);
       read(children, Naming.ROW_BY_NUMBER, taking(taker));
       taken += children.length;
@@ -333,8 +333,7 @@ public final class TileSet implements AutoCloseable {
    *
    * @return the time by which none of its rows is due any more, which may be after {@code untilNs}
    */
-  public long takeDue(
-      int owner, long leastNs, long untilNs, int mostRows, RowTaker taker) {
+  public long takeDue(int owner, long leastNs, long untilNs, int mostRows, RowTaker taker) {
     long lastNs = Math.min(untilNs, TileRow.NEVER - 1);
     askedNs = Math.max(askedNs, lastNs);
     if (firstDueNs > lastNs) {
@@ -378,7 +377,8 @@ public final class TileSet implements AutoCloseable {
   private record DueBlocks(Tile tile, int from, int to) {}
 
   private static long listedRows(List<DueBlocks> some) {
-    return some.stream().mapToLong(each -> each.to - each.from).sum() * TileFile.ROWS_IN_A_DUE_BLOCK;
+    return some.stream().mapToLong(each -> each.to - each.from).sum()
+        * TileFile.ROWS_IN_A_DUE_BLOCK;
   }
 
   /** Returns the names of the rows that are left of some blocks. */
@@ -555,7 +555,8 @@ public final class TileSet implements AutoCloseable {
   public List<SavedTile> save(Predicate<PositionRange> hashes) {
     return tiles.stream()
         .filter(tile ->
-            tile.rows > 0 && hashes.test(new PositionRange(tile.file.rows.first, tile.file.rows.last)))
+            tile.rows > 0
+                && hashes.test(new PositionRange(tile.file.rows.first, tile.file.rows.last)))
         .map(tile -> new SavedTile(tile, files))
         .toList();
   }
