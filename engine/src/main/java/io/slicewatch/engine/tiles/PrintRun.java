@@ -46,6 +46,13 @@ final class PrintRun {
   private final int restBits;
   private final int slotBits;
   private final int width;
+
+  /** How many entries a window has, the lowest bit of each, and all bits of their prints. */
+  private final int laneCount;
+
+  private final long lanes;
+  private final long restsInAWindow;
+
   private final long counts;
   private final long marks;
   private final long rests;
@@ -60,6 +67,9 @@ final class PrintRun {
     long slots = sort(entries, from, to, buckets, scratch) & SLOT_MASK;
     this.slotBits = Long.SIZE - Long.numberOfLeadingZeros(slots);
     this.width = restBits + slotBits;
+    this.laneCount = WINDOW_BITS / width;
+    this.lanes = ((1L << (laneCount * width)) - 1) / ((1L << width) - 1);
+    this.restsInAWindow = rest(-1) * lanes;
     int countBytes = Math.ceilDiv(buckets, 1 << COUNT_SHIFT) * Integer.BYTES;
     int markBytes = bytesFor((long) buckets + size);
     this.memory = LargePage.unaligned(countBytes + markBytes + bytesFor((long) size * width));
@@ -73,9 +83,9 @@ final class PrintRun {
     pack(scratch.sorted);
   }
 
-  /** Whole words, and one to spare for a window at the end. */
+  /** Whole words, and room for two windows after the end. */
   private static int bytesFor(long bits) {
-    return Math.toIntExact(bits / Long.SIZE + 2) * Long.BYTES;
+    return Math.toIntExact(bits / Long.SIZE + 3) * Long.BYTES;
   }
 
   /** Puts entries in order of their buckets, and returns all their bits or-ed together. */
@@ -154,35 +164,46 @@ final class PrintRun {
 
   /** The first link of a look-up: how many entries come before a print's group of buckets. */
   int countBefore(long print) {
-    return Memory.getInt(counts + ((print - firstPrint) >>> (restBits + COUNT_SHIFT) << 2));
+    long group = (print - firstPrint) >>> (restBits + COUNT_SHIFT);
+    return Memory.getInt(counts + group * Integer.BYTES);
   }
 
-  /** The second link: loads the marks, and about the entries, that {@link #find} will read. */
-  long touch(long print, int before) {
-    long bucket = (print - firstPrint) >>> restBits;
-    long inGroup = bucket & ((1 << COUNT_SHIFT) - 1);
-    long index = Math.min(size, before + inGroup + (inGroup >>> 1));
-    return Memory.getByte(marks + ((bucket + before) >>> 3))
-        + Memory.getByte(rests + (index * width >>> 3));
-  }
-
-  /** Returns the index of the first entry that has a print, void or not, or -1. */
-  int find(long print, int before) {
+  /** The second link: the index at which the entries of a print's bucket start. */
+  int startOf(long print, int before) {
     long bucket = (print - firstPrint) >>> restBits;
     int skipped = (int) bucket & ((1 << COUNT_SHIFT) - 1);
     long mark = bucket - skipped + before;
+    // Half of the look-ups need a second window, so that takes no branch.
+    int passed = Long.bitCount(~window(marks, mark) & WINDOW);
+    int needsMore = (passed - 1 - skipped) >> 31;
+    skipped -= passed & needsMore;
+    mark += WINDOW_BITS & needsMore;
     long zeros = ~window(marks, mark) & WINDOW;
     while (Long.bitCount(zeros) <= skipped) {
       skipped -= Long.bitCount(zeros);
       mark += WINDOW_BITS;
       zeros = ~window(marks, mark) & WINDOW;
     }
-    mark += Long.numberOfTrailingZeros(Long.expand(1L << skipped, zeros));
-    return findFrom(print, (int) (mark - bucket));
+    return (int) (mark + Long.numberOfTrailingZeros(Long.expand(1L << skipped, zeros)) - bucket);
   }
 
-  /** Does the same from an entry of the print's bucket on, or from the end of that bucket. */
-  int findFrom(long print, int from) {
+  /** The third link, with no branch: returns 0 for most prints that {@link #find} would not. */
+  int oneIfMayHave(long print, int start) {
+    long mark = ((print - firstPrint) >>> restBits) + 1 + start;
+    long entries = Long.numberOfTrailingZeros(~window(marks, mark));
+    long wanted = rest(print) * lanes;
+    long bit = (long) start * width;
+    long first = (window(rests, bit) ^ wanted) & restsInAWindow;
+    long second = (window(rests, bit + (long) laneCount * width) ^ wanted) & restsInAWindow;
+    long equal = (((first - lanes) & ~first) | ((second - lanes) & ~second)) & lanes << (width - 1);
+    return (int) ((-equal | (2L * laneCount - entries)) >>> 63);
+  }
+
+  /**
+   * Returns the index of an entry that has a print, void or not, or -1. It starts at an entry of the
+   * print's bucket, or at the end of that.
+   */
+  int find(long print, int from) {
     long firstMark = ((print - firstPrint) >>> restBits) + 1;
     long wanted = rest(print) >>> slotBits;
     for (int index = from; (window(marks, firstMark + index) & 1) != 0; index++) {

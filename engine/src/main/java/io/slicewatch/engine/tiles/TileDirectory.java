@@ -51,12 +51,10 @@ final class TileDirectory {
     private final PrintRun[] runs = new PrintRun[PAIRS];
     private final long[] prints = new long[PAIRS];
     private final long[] hashes = new long[PAIRS];
-    private final int[] counts = new int[PAIRS];
+    private final int[] starts = new int[PAIRS];
+    private final int[] likely = new int[PAIRS];
     private long[] entries = {};
     private int[] order = {};
-
-    /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
-    long touched;
 
     /** Some hashes that have been looked up, each followed by the search that it was in. */
     private final long[] recent = new long[2 * RECENT_HASHES];
@@ -286,9 +284,9 @@ final class TileDirectory {
   private void voidEntry(long print, int slot) {
     Slice slice = sliceOf(print);
     for (PrintRun run : slice.runs) {
-      for (int index = run.find(print, run.countBefore(print));
+      for (int index = run.find(print, run.startOf(print, run.countBefore(print)));
           index >= 0;
-          index = run.findFrom(print, index + 1)) {
+          index = run.find(print, index + 1)) {
         if (run.slotAt(index) == slot) {
           run.voidAt(index);
           slice.voids++;
@@ -326,26 +324,36 @@ final class TileDirectory {
     lookUp(pairs, finder);
   }
 
-  /** Each link is a short loop of its own, so that the processor overlaps their cache misses. */
-  private void fetch(int pairs) {
+  /**
+   * Lists the pairs that may match, and returns how many. Each link is a short loop of its own, so
+   * that the processor overlaps their cache misses.
+   */
+  private int fetch(int pairs) {
+    PrintRun[] runs = scratch.runs;
+    long[] prints = scratch.prints;
+    int[] starts = scratch.starts;
     for (int i = 0; i < pairs; i++) {
-      scratch.counts[i] = scratch.runs[i].countBefore(scratch.prints[i]);
+      starts[i] = runs[i].countBefore(prints[i]);
     }
-    long sum = 0;
     for (int i = 0; i < pairs; i++) {
-      sum += scratch.runs[i].touch(scratch.prints[i], scratch.counts[i]);
+      starts[i] = runs[i].startOf(prints[i], starts[i]);
     }
-    scratch.touched = sum;
+    int likely = 0;
+    for (int i = 0; i < pairs; i++) {
+      scratch.likely[likely] = i;
+      likely += runs[i].oneIfMayHave(prints[i], starts[i]);
+    }
+    return likely;
   }
 
   private void lookUp(int pairs, Finder finder) {
-    fetch(pairs);
-    for (int i = 0; i < pairs; i++) {
+    for (int next = 0, likely = fetch(pairs); next < likely; next++) {
+      int i = scratch.likely[next];
       PrintRun run = scratch.runs[i];
       long print = scratch.prints[i];
-      for (int index = run.find(print, scratch.counts[i]);
+      for (int index = run.find(print, scratch.starts[i]);
           index >= 0;
-          index = run.findFrom(print, index + 1)) {
+          index = run.find(print, index + 1)) {
         if (run.slotAt(index) != 0) {
           finder.found(run.slotAt(index), scratch.hashes[i]);
         }
