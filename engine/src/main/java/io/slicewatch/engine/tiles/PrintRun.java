@@ -200,8 +200,8 @@ final class PrintRun {
   }
 
   /**
-   * Returns the index of an entry that has a print, void or not, or -1. It starts at an entry of the
-   * print's bucket, or at the end of that.
+   * Returns the index of an entry that has a print, void or not, or -1. It starts at an entry of
+   * the print's bucket, or at the end of that.
    */
   int find(long print, int from) {
     long firstMark = ((print - firstPrint) >>> restBits) + 1;
