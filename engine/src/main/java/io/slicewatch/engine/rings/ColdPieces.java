@@ -27,6 +27,8 @@ public abstract class ColdPieces {
 
   abstract void bytes(ByteReader in);
 
+  abstract void rows(ByteReader in);
+
   abstract void tile(SavedTile.Entry entry);
 
   /** Throws {@link IllegalArgumentException} if the pieces do not add up. */
@@ -45,6 +47,7 @@ public abstract class ColdPieces {
         case ColdSnapshot.SET -> startSet();
         case ColdSnapshot.KIND -> kind(readKind(in));
         case ColdSnapshot.BYTES -> bytes(in);
+        case ColdSnapshot.ROWS -> rows(in);
         case ColdSnapshot.TILE -> tile(new SavedTile.Entry(in));
         default -> throw new IllegalArgumentException("a snapshot has tiles of an unknown kind");
       }

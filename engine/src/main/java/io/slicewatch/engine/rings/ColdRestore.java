@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives an engine's rings the tiles that one {@link ColdSnapshot} wrote.
  *
- * <p>A restart or a move takes the saved sums, and reads no row. Otherwise each tile is read once.
+ * <p>A restart or a move takes the saved sums, and reads no row. Otherwise each row is read once.
  * Rows outside the engine's range are marked as gone, the others are summed, and those that its
  * rings could not find there are taken out: their rules now have other families, or another
  * snapshot may have them too.
@@ -84,6 +84,17 @@ public final class ColdRestore extends ColdPieces {
   @Override
   void bytes(ByteReader in) {
     arrivals.readBytes(in);
+  }
+
+  @Override
+  void rows(ByteReader in) {
+    TileSet set = family == null ? null : cold.set(family);
+    store.engineRows.addIdle(() -> arrivals.readRows(in, set, this::stays));
+  }
+
+  @Override
+  public void finish() {
+    arrivals.flush();
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.tiles.SavedTile;
+import io.slicewatch.engine.tiles.TileRow;
 import io.slicewatch.engine.tiles.TileSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -15,10 +16,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes which tiles the rings had at one moment, and which rows had left them. It reads no row.
+ * Writes which tiles the rings had at one moment, and which rows had left them.
  *
  * <pre>
- * piece  = { PART | SOURCE source | SET | KIND kind | BYTES bytes | TILE entry }
+ * piece  = { PART | SOURCE source | SET | KIND kind | BYTES bytes | TILE entry | ROWS rows }
  * source = name, incarnation, how many stamps have it
  * kind   = a SavedShape after its length, how many rows have it, and each part's digest
  * </pre>
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The sources come first. Each family's set has its kinds and then its tiles, as in {@link
  * SavedTile}, each after the bytes of its file if those are sent. A snapshot of part of an engine
  * starts with PART: its sums are those of the whole, and its tiles have rows outside its range.
+ * So in place of their files it sends just the rows that are in it.
  */
 public final class ColdSnapshot implements AutoCloseable {
   static final int SOURCE = 1;
@@ -34,11 +36,15 @@ public final class ColdSnapshot implements AutoCloseable {
   static final int BYTES = 4;
   static final int TILE = 5;
   static final int PART = 6;
+  static final int ROWS = 7;
 
   /** A tile, and if it is the first of its set, what comes before it. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Item(byte[] head, SavedTile tile) {}
 
+  private final RingStore store;
+  private final @Nullable PositionRange filter;
+  private final RowKey key = new RowKey();
   private final Sources sources;
   private final boolean sendsFiles;
   private final long[] uses;
@@ -50,6 +56,8 @@ public final class ColdSnapshot implements AutoCloseable {
 
   /** Starts on the tiles that may have rows in a range, or with none on all. */
   public ColdSnapshot(RingStore store, @Nullable PositionRange filter, boolean sendsFiles) {
+    this.store = store;
+    this.filter = filter;
     this.sources = store.engine.sources();
     this.sendsFiles = sendsFiles;
     this.mustSayPart = filter != null;
@@ -74,12 +82,11 @@ public final class ColdSnapshot implements AutoCloseable {
     TileSet set = store.cold.setIfAny(family);
     // One key's hash gives at least the top half of its position.
     long open = 0xFFFF_FFFFL;
-    return set == null
-        ? List.of()
-        : set.save(hashes ->
-            filter == null
-                || family.fullMask() != 1
-                || filter.overlaps(hashes.first() & ~open, hashes.last() | open));
+    PositionRange hashes =
+        filter == null || family.fullMask() != 1
+            ? PositionRange.ALL
+            : new PositionRange(filter.first() & ~open, filter.last() | open);
+    return set == null ? List.of() : set.save(hashes);
   }
 
   private static ByteWriter startSet() {
@@ -125,15 +132,30 @@ public final class ColdSnapshot implements AutoCloseable {
     }
     Item item = items.getFirst();
     out.writeRaw(item.head, 0, isHeadWritten ? 0 : item.head.length);
-    isHeadWritten = sendsFiles && item.tile.hasMoreBytes();
-    if (isHeadWritten) {
-      out.writeByte(BYTES);
-      item.tile.writeBytes(out);
-    } else {
-      out.writeByte(TILE);
-      item.tile.writeEntry(out);
+    isHeadWritten = writeSome(item.tile, out);
+    if (!isHeadWritten) {
       items.removeFirst().tile.close();
     }
+  }
+
+  /** Tells whether the tile has more. */
+  private boolean writeSome(SavedTile tile, ByteWriter out) {
+    if (sendsFiles && filter != null) {
+      out.writeByte(ROWS);
+      return tile.writeRows(out, row -> filter.overlaps(positionsOf(row)));
+    } else if (sendsFiles && tile.hasMoreBytes()) {
+      out.writeByte(BYTES);
+      tile.writeBytes(out);
+      return true;
+    }
+    out.writeByte(TILE);
+    tile.writeEntry(out);
+    return false;
+  }
+
+  private PositionRange positionsOf(TileRow row) {
+    SavedShape shape = store.cold.kindOf(row).saved;
+    return shape.positions(store.program, key, row.bytes, row.at + ColdRowCodec.keysOffset(shape));
   }
 
   @Override

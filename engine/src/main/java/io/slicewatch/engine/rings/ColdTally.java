@@ -43,6 +43,11 @@ public final class ColdTally extends ColdPieces {
   }
 
   @Override
+  void rows(ByteReader in) {
+    throw new IllegalArgumentException("a snapshot of a whole engine has the rows of a part");
+  }
+
+  @Override
   void tile(SavedTile.Entry entry) {
     rows -= entry.liveRows();
   }

@@ -162,10 +162,18 @@ final class PrintRun {
     return to;
   }
 
-  /** The first link of a look-up: how many entries come before a print's group of buckets. */
-  int countBefore(long print) {
-    long group = (print - firstPrint) >>> (restBits + COUNT_SHIFT);
-    return Memory.getInt(counts + group * Integer.BYTES);
+  /** The first link of a look-up: where to read how many entries come before a print's group. */
+  long countAddress(long print) {
+    return counts + ((print - firstPrint) >>> (restBits + COUNT_SHIFT)) * Integer.BYTES;
+  }
+
+  /** About where {@link #startOf} reads. */
+  long marksAddress(long print, int before) {
+    return marks + ((((print - firstPrint) >>> restBits) + before) >>> 3);
+  }
+
+  long entryAddress(int index) {
+    return rests + (((long) index * width) >>> 3);
   }
 
   /** The second link: the index at which the entries of a print's bucket start. */

@@ -2,11 +2,14 @@ package io.slicewatch.engine.tiles;
 
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Bytes;
+import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.memory.TileFiles;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A tile as it was at one moment, for a snapshot or a long read. It keeps the file until it is
@@ -14,6 +17,8 @@ import java.util.function.Consumer;
  *
  * <pre>
  * bytes = a piece of the file
+ * rows  = the file's kinds, the fields that it lists by time, and after their length some of its
+ *         rows that are left, as in a batch, and a spare word
  * entry = the file's label, its number of rows, its first due block, and
  *         the rows that have left: how many, then a bit for each row, or if they are few, each
  *         one's number less that of the one before
@@ -27,12 +32,20 @@ public final class SavedTile implements AutoCloseable {
   private final long[] gone;
   private final int dueBlock;
   private final int goneRows;
-  private int nextBlock;
+  private final TileFile.Scan scan;
   private int sentBytes;
 
-  SavedTile(Tile tile, TileFiles files) {
+  /** The tile must have hashes in a range, outside which its rows need not be seen. */
+  SavedTile(Tile tile, PositionRange hashes) {
     this.tile = tile.retain();
-    this.files = files;
+    this.files = tile.file.files;
+    TileIndex index = tile.file.rows;
+    this.scan =
+        tile.file
+        .new Scan(
+            index,
+            index.spans(hashes.first()) ? index.blockOf(hashes.first()) : 0,
+            index.spans(hashes.last()) ? index.blockOf(hashes.last()) + 1 : index.blocks);
     this.gone = tile.goneNow();
     this.dueBlock = tile.dueBlock;
     this.goneRows = tile.file.rows.rows - tile.rows;
@@ -64,18 +77,29 @@ public final class SavedTile implements AutoCloseable {
 
   /** Sees the next few thousand rows, and tells whether there are more. */
   public boolean seeSome(Consumer<TileRow> seer) {
-    TileFile file = tile.file;
-    nextBlock =
-        file.scanSome(
-            file.rows,
-            nextBlock,
-            file.rows.blocks,
-            (number, row) -> {
-              if (has(number)) {
-                seer.accept(row);
-              }
-            });
-    return nextBlock < file.rows.blocks;
+    scan.seeSome((number, row) -> {
+      if (has(number)) {
+        seer.accept(row);
+      }
+    });
+    return scan.hasMore();
+  }
+
+  /** Writes those of the next few thousand rows that pass a test, and tells if there are more. */
+  public boolean writeRows(ByteWriter out, Predicate<TileRow> isWanted) {
+    out.writeVarint(tile.file.kinds.length);
+    Arrays.stream(tile.file.kinds).forEach(out::writeLong);
+    out.writeAll(tile.file.timeLists, (list, _) -> list.field().write(out));
+    int start = out.skip(Integer.BYTES) + Integer.BYTES;
+    boolean hasMore =
+        seeSome(row -> {
+          if (isWanted.test(row)) {
+            out.writeRaw(row.bytes, row.start, row.end() - row.start);
+          }
+        });
+    Bytes.putInt(out.array(), start - Integer.BYTES, out.size() - start);
+    out.writeLong(0);
+    return hasMore;
   }
 
   public boolean hasMoreBytes() {

@@ -1,14 +1,25 @@
 package io.slicewatch.engine.tiles;
 
 import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.Bytes;
 import io.slicewatch.engine.memory.DamagedTileException;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.memory.TileFolder;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Opens the {@linkplain SavedTile saved tiles} of one snapshot, whose files may come with them. */
+/**
+ * Opens the {@linkplain SavedTile saved tiles} of one snapshot, whose files may come with them. Or
+ * only some of their rows come, and it makes tiles of those.
+ */
 public final class TileArrivals implements AutoCloseable {
+  /** Rows that have come and are in no tile yet. See {@link TileSet} for their owners. */
+  private record Gathered(TileSet set, long owners, TileBatch batch) {}
+
   private final TileFolder folder;
+  private final MemoryBudget budget;
+  private @Nullable Gathered gathered;
 
   /** The file that is arriving, or the tile that is being opened. */
   private @Nullable Long name;
@@ -17,6 +28,7 @@ public final class TileArrivals implements AutoCloseable {
 
   public TileArrivals(TileSpace space) {
     this.folder = space.folder;
+    this.budget = space.budget;
   }
 
   /** Takes a piece of the file whose entry comes next. */
@@ -28,6 +40,61 @@ public final class TileArrivals implements AutoCloseable {
       throw new IllegalArgumentException("this node's disk has no room for it");
     }
     receivedBytes += length;
+  }
+
+  /**
+   * Shows a test some rows, and keeps those that pass. Nothing finds them until they have been
+   * {@linkplain #flush flushed}.
+   *
+   * @param set with none, no row may pass
+   */
+  public void readRows(ByteReader in, @Nullable TileSet set, Predicate<TileRow> stays) {
+    long[] kinds = in.readAll(ByteReader::readLong).stream().mapToLong(kind -> kind).toArray();
+    List<TimeField> fields = in.readAll(TimeField::read);
+    int length = Bytes.getInt(in.array(), in.skip(Integer.BYTES));
+    int start = in.skip(length + Long.BYTES);
+    TileBatch batch = set == null ? new TileBatch(0) : batchFor(set, set.ownersOf(kinds), length);
+    fields.forEach(batch::listBy);
+    TileRow row = new TileRow();
+    for (int at = start; at < start + length; ) {
+      at = row.read(in.array(), at, kinds);
+      if (stays.test(row)) {
+        batch.add(row);
+      }
+    }
+  }
+
+  private TileBatch batchFor(TileSet set, long owners, int bytes) {
+    if (gathered != null
+        && (!gathered.set.equals(set)
+            || gathered.owners != owners
+            || gathered.batch.bytes() + bytes > budget.bytesInATile())) {
+      flush();
+    }
+    if (gathered == null) {
+      gathered = new Gathered(set, owners, new TileBatch(budget, budget.bytesInATile()));
+    }
+    return gathered.batch;
+  }
+
+  /** Makes a tile of the rows that have come. */
+  public void flush() {
+    if (gathered == null) {
+      return;
+    }
+    Gathered rows = gathered;
+    gathered = null;
+    if (rows.batch.count() > 0) {
+      name = folder.newName();
+      TileWriter.Written written = TileWriter.writeUnsynced(folder.files, name, rows.batch);
+      if (written == null) {
+        throw new IllegalArgumentException("this node's disk did not take it");
+      }
+      folder.noteUnsynced(name);
+      name = null;
+      rows.set.add(new Tile(folder, written.file()), written.prints(), /* isOneOfMany= */ true);
+    }
+    rows.batch.recycle();
   }
 
   /** Adds a tile to a set. It reads no row, unless the file has just come. */
@@ -49,10 +116,7 @@ public final class TileArrivals implements AutoCloseable {
   public void sift(SavedTile.Entry entry, @Nullable TileSet set, Predicate<TileRow> stays) {
     boolean isNew = receivedBytes > 0;
     Tile tile = open(entry);
-    tile.file.scan(
-        tile.file.rows,
-        0,
-        tile.file.rows.blocks,
+    tile.file.scan(tile.file.rows,
         (number, row) -> {
           if (tile.has(number) && !stays.test(row)) {
             tile.remove(number);

@@ -3,6 +3,7 @@ package io.slicewatch.engine.tiles;
 import static io.slicewatch.engine.tiles.PrintRun.SLOT_BITS;
 
 import io.slicewatch.engine.Bytes;
+import io.slicewatch.engine.memory.Memory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,6 +52,7 @@ final class TileDirectory {
     private final PrintRun[] runs = new PrintRun[PAIRS];
     private final long[] prints = new long[PAIRS];
     private final long[] hashes = new long[PAIRS];
+    private final long[] addresses = new long[PAIRS];
     private final int[] starts = new int[PAIRS];
     private final int[] likely = new int[PAIRS];
     private long[] entries = {};
@@ -284,7 +286,7 @@ final class TileDirectory {
   private void voidEntry(long print, int slot) {
     Slice slice = sliceOf(print);
     for (PrintRun run : slice.runs) {
-      for (int index = run.find(print, run.startOf(print, run.countBefore(print)));
+      for (int index = run.find(print, run.startOf(print, Memory.getInt(run.countAddress(print))));
           index >= 0;
           index = run.find(print, index + 1)) {
         if (run.slotAt(index) == slot) {
@@ -332,18 +334,32 @@ final class TileDirectory {
     PrintRun[] runs = scratch.runs;
     long[] prints = scratch.prints;
     int[] starts = scratch.starts;
+    long[] addresses = scratch.addresses;
     for (int i = 0; i < pairs; i++) {
-      starts[i] = runs[i].countBefore(prints[i]);
+      addresses[i] = runs[i].countAddress(prints[i]);
     }
+    load(addresses, pairs, starts);
+    for (int i = 0; i < pairs; i++) {
+      addresses[i] = runs[i].marksAddress(prints[i], starts[i]);
+    }
+    load(addresses, pairs, scratch.likely);
     for (int i = 0; i < pairs; i++) {
       starts[i] = runs[i].startOf(prints[i], starts[i]);
+      addresses[i] = runs[i].entryAddress(starts[i]);
     }
+    load(addresses, pairs, scratch.likely);
     int likely = 0;
     for (int i = 0; i < pairs; i++) {
       scratch.likely[likely] = i;
       likely += runs[i].oneIfMayHave(prints[i], starts[i]);
     }
     return likely;
+  }
+
+  private static void load(long[] addresses, int count, int[] into) {
+    for (int i = 0; i < count; i++) {
+      into[i] = Memory.getInt(addresses[i]);
+    }
   }
 
   private void lookUp(int pairs, Finder finder) {

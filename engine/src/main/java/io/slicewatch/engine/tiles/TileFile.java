@@ -237,26 +237,47 @@ final class TileFile {
     }
   }
 
-  /**
-   * Visits the rows of some blocks from one on, with one read, and returns the block after those.
-   */
-  int scanSome(TileIndex index, int fromBlock, int toBlock, RowSeer seer) {
-    int end = fromBlock + 1;
-    while (end < toBlock && index.offset(end) - index.offset(fromBlock) < STRETCH_BYTES) {
-      end++;
+  /** Visits the rows of some blocks of an index, a stretch at a time. */
+  final class Scan {
+    private final TileIndex index;
+    private final int toBlock;
+    private final TileRow row = new TileRow();
+    private int block;
+    private byte[] buffer = {};
+
+    Scan(TileIndex index, int fromBlock, int toBlock) {
+      this.index = index;
+      this.block = fromBlock;
+      this.toBlock = toBlock;
     }
-    TileFiles.Read stretch = read(index, fromBlock, end);
-    files.read(List.of(stretch));
-    TileRow row = new TileRow();
-    for (int block = fromBlock; block < end; block++) {
-      visit(stretch, index, block, row, seer);
+
+    boolean hasMore() {
+      return block < toBlock;
     }
-    return end;
+
+    /** Visits the rows of the next blocks, with one read. */
+    void seeSome(RowSeer seer) {
+      int end = block + 1;
+      while (end < toBlock && index.offset(end + 1) - index.offset(block) <= STRETCH_BYTES) {
+        end++;
+      }
+      int length = index.offset(end) - index.offset(block);
+      if (buffer.length < length + Long.BYTES) {
+        buffer = new byte[Math.max(length, end < toBlock ? STRETCH_BYTES : 0) + Long.BYTES];
+      }
+      TileFiles.Read stretch =
+          new TileFiles.Read(label.name, index.offset(block), buffer, 0, length);
+      files.read(List.of(stretch));
+      for (; block < end; block++) {
+        visit(stretch, index, block, row, seer);
+      }
+    }
   }
 
-  void scan(TileIndex index, int fromBlock, int toBlock, RowSeer seer) {
-    for (int block = fromBlock; block < toBlock; ) {
-      block = scanSome(index, block, toBlock, seer);
+  /** Visits all rows of one of the file's indexes. */
+  void scan(TileIndex index, RowSeer seer) {
+    for (Scan scan = new Scan(index, 0, index.blocks); scan.hasMore(); ) {
+      scan.seeSome(seer);
     }
   }
 
@@ -269,7 +290,7 @@ final class TileFile {
       visitDue(all, 0, dueTicks.length, _ -> due[0]++);
     }
     if (parents != null) {
-      scan(parents, 0, parents.blocks, (_, _) -> {});
+      scan(parents, (_, _) -> {});
     }
     for (TimeList list : timeLists) {
       int[] offsets = list.offsets();
@@ -284,7 +305,7 @@ final class TileFile {
 
   /** Checks every block, the footer too. */
   void check() {
-    scan(rows, 0, rows.blocks, (_, _) -> {});
+    scan(rows, (_, _) -> {});
     checkOtherBlocks();
     readPrints();
     TileFiles.Read footer = read(label.footerAt, label.size);

@@ -98,10 +98,7 @@ final class TileFold {
       for (Input input : inputs) {
         TileFile file = input.tile.file;
         file.timeLists.forEach(list -> batch.listBy(list.field()));
-        file.scan(
-            file.rows,
-            0,
-            file.rows.blocks,
+        file.scan(file.rows,
             (number, row) -> {
               if (!Tile.isGone(input.gone, number)) {
                 batch.add(row);

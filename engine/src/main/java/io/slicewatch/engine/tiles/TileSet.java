@@ -175,11 +175,15 @@ public final class TileSet implements AutoCloseable {
     usedSlots.set(tile.slot);
     bySlot = tile.slot < bySlot.length ? bySlot : Arrays.copyOf(bySlot, 2 * tile.slot);
     bySlot[tile.slot] = tile;
-    tile.owners = Arrays.stream(tile.file.kinds).map(ownersOfKind).reduce(0, (a, b) -> a | b);
+    tile.owners = ownersOf(tile.file.kinds);
     tiles.add(tile);
     space.count(tile, 1);
     firstDueNs = Math.min(firstDueNs, tile.firstDueNs());
     directory.add(tile, prints, isOneOfMany);
+  }
+
+  long ownersOf(long[] kinds) {
+    return Arrays.stream(kinds).map(ownersOfKind).reduce(0, (a, b) -> a | b);
   }
 
   /** Notes that a row has left one of the set's tiles, and tells whether it was still there. */
@@ -424,10 +428,7 @@ public final class TileSet implements AutoCloseable {
   public void seeAll(LongPredicate kinds, Consumer<TileRow> seer) {
     for (Tile tile : tiles) {
       if (tile.mayHaveKind(kinds)) {
-        tile.file.scan(
-            tile.file.rows,
-            0,
-            tile.file.rows.blocks,
+        tile.file.scan(tile.file.rows,
             (number, row) -> {
               if (tile.has(number) && kinds.test(row.kind)) {
                 seer.accept(row);
@@ -441,10 +442,7 @@ public final class TileSet implements AutoCloseable {
   public boolean takeSomeOf(LongPredicate kinds, RowTaker taker) {
     Tile tile = tiles.stream().filter(each -> each.mayHaveKind(kinds)).findFirst().orElse(null);
     if (tile != null) {
-      tile.file.scan(
-          tile.file.rows,
-          0,
-          tile.file.rows.blocks,
+      tile.file.scan(tile.file.rows,
           (number, row) -> {
             if (kinds.test(row.kind) && take(tile, number, row)) {
               taker.take(row);
@@ -551,13 +549,15 @@ public final class TileSet implements AutoCloseable {
     scrubbed = null;
   }
 
-  /** Returns those tiles, as they are now, whose hashes pass a test. Each must be closed. */
-  public List<SavedTile> save(Predicate<PositionRange> hashes) {
+  /**
+   * Returns the tiles, as they are now, that may have hashes in a range. Those with the same owners
+   * come together. Each must be closed.
+   */
+  public List<SavedTile> save(PositionRange hashes) {
     return tiles.stream()
-        .filter(tile ->
-            tile.rows > 0
-                && hashes.test(new PositionRange(tile.file.rows.first, tile.file.rows.last)))
-        .map(tile -> new SavedTile(tile, files))
+        .filter(tile -> tile.rows > 0 && hashes.overlaps(tile.file.rows.first, tile.file.rows.last))
+        .sorted(Comparator.comparingLong(tile -> tile.owners))
+        .map(tile -> new SavedTile(tile, hashes))
         .toList();
   }
 

@@ -29,7 +29,7 @@ final class TileWriter {
   private final TileFiles files;
   private final long name;
   private final TileBatch batch;
-  private final ByteWriter out = new ByteWriter(4096);
+  private final ByteWriter out;
   private final TileParity parity = new TileParity();
   private final TileRow row = new TileRow();
   private final List<Long> dueTicks = new ArrayList<>();
@@ -50,6 +50,7 @@ final class TileWriter {
     this.files = files;
     this.name = name;
     this.batch = batch;
+    this.out = new ByteWriter(Math.min(2 * batch.bytes(), WRITE_BYTES + WRITE_BYTES / 8));
   }
 
   /**
@@ -57,6 +58,17 @@ final class TileWriter {
    * anything else.
    */
   static @Nullable Written write(TileFiles files, long name, TileBatch batch) {
+    // Once it is synced the page cache may drop it, and reading it back would cost the disk.
+    Written written = writeUnsynced(files, name, batch);
+    if (written != null && !files.sync(name)) {
+      written.file.free();
+      return null;
+    }
+    return written;
+  }
+
+  /** Does the same, but for making it durable. */
+  static @Nullable Written writeUnsynced(TileFiles files, long name, TileBatch batch) {
     return files.hasRoom(2L * batch.bytes()) ? new TileWriter(files, name, batch).write() : null;
   }
 
@@ -88,13 +100,7 @@ final class TileWriter {
     if (!hadRoom || !files.write(name, flushed, end, 0, end.length)) {
       return null;
     }
-    // Once it is synced the page cache may drop it, and reading it back would cost the disk.
-    Written written = readBack(new TileFile.Label(name, name, footerAt, flushed), numbers);
-    if (written != null && !files.sync(name)) {
-      written.file.free();
-      return null;
-    }
-    return written;
+    return readBack(new TileFile.Label(name, name, footerAt, flushed), numbers);
   }
 
   /** Returns the indexes of the rows, in the order in which it wrote them. */
@@ -262,10 +268,7 @@ final class TileWriter {
         unread[0] += fingerprint(row);
       }
       byte[] prints = file.readPrints();
-      file.scan(
-          file.rows,
-          0,
-          file.rows.blocks,
+      file.scan(file.rows,
           (number, read) -> {
             if (TileDirectory.print(prints, number) == TileDirectory.print(read.hash)) {
               unread[0] -= fingerprint(read);

@@ -27,7 +27,7 @@ record TimeList(
   }
 
   static TimeList read(ByteReader in) {
-    TimeField field = new TimeField(in.readLong(), in.readCount());
+    TimeField field = TimeField.read(in);
     long leastNs = in.readLong();
     int shift = in.readByte();
     long[] firstSteps = new long[in.readCount()];
@@ -38,8 +38,7 @@ record TimeList(
   }
 
   void write(ByteWriter out) {
-    out.writeLong(field.kind());
-    out.writeVarint(field.offset());
+    field.write(out);
     out.writeLong(leastNs);
     out.writeByte(shift);
     out.writeVarint(blocks());

@@ -3,6 +3,7 @@ package io.slicewatch.engine.tiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Bytes;
+import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.memory.HeapTileFiles;
 import io.slicewatch.engine.memory.MemoryBudget;
 import java.util.ArrayList;
@@ -71,7 +72,7 @@ class TimeScanTest {
   }
 
   private void check(long earliestNs, long latestNs) {
-    List<SavedTile> tiles = set.save(_ -> true);
+    List<SavedTile> tiles = set.save(PositionRange.ALL);
     List<Long> seen = new ArrayList<>();
     for (TimeScan scan = new TimeScan(tiles, earliestNs, _ -> latestNs); scan.hasMore(); ) {
       scan.seeSome((_, row) -> {
