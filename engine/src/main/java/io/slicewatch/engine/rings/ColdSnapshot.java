@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * The sources come first. Each family's set has its kinds and then its tiles, as in {@link
  * SavedTile}, each after the bytes of its file if those are sent. A snapshot of part of an engine
- * starts with PART: its sums are those of the whole, and its tiles have rows outside its range.
- * So in place of their files it sends just the rows that are in it.
+ * starts with PART: its sums are those of the whole, and its tiles have rows outside its range. So
+ * in place of their files it sends just the rows that are in it.
  */
 public final class ColdSnapshot implements AutoCloseable {
   static final int SOURCE = 1;

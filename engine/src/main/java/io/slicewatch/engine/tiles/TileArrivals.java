@@ -116,7 +116,8 @@ public final class TileArrivals implements AutoCloseable {
   public void sift(SavedTile.Entry entry, @Nullable TileSet set, Predicate<TileRow> stays) {
     boolean isNew = receivedBytes > 0;
     Tile tile = open(entry);
-    tile.file.scan(tile.file.rows,
+    tile.file.scan(
+        tile.file.rows,
         (number, row) -> {
           if (tile.has(number) && !stays.test(row)) {
             tile.remove(number);

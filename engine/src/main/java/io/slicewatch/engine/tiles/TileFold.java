@@ -98,7 +98,8 @@ final class TileFold {
       for (Input input : inputs) {
         TileFile file = input.tile.file;
         file.timeLists.forEach(list -> batch.listBy(list.field()));
-        file.scan(file.rows,
+        file.scan(
+            file.rows,
             (number, row) -> {
               if (!Tile.isGone(input.gone, number)) {
                 batch.add(row);

@@ -428,7 +428,8 @@ public final class TileSet implements AutoCloseable {
   public void seeAll(LongPredicate kinds, Consumer<TileRow> seer) {
     for (Tile tile : tiles) {
       if (tile.mayHaveKind(kinds)) {
-        tile.file.scan(tile.file.rows,
+        tile.file.scan(
+            tile.file.rows,
             (number, row) -> {
               if (tile.has(number) && kinds.test(row.kind)) {
                 seer.accept(row);
@@ -442,7 +443,8 @@ public final class TileSet implements AutoCloseable {
   public boolean takeSomeOf(LongPredicate kinds, RowTaker taker) {
     Tile tile = tiles.stream().filter(each -> each.mayHaveKind(kinds)).findFirst().orElse(null);
     if (tile != null) {
-      tile.file.scan(tile.file.rows,
+      tile.file.scan(
+          tile.file.rows,
           (number, row) -> {
             if (kinds.test(row.kind) && take(tile, number, row)) {
               taker.take(row);

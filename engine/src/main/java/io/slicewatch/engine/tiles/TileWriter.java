@@ -268,7 +268,8 @@ final class TileWriter {
         unread[0] += fingerprint(row);
       }
       byte[] prints = file.readPrints();
-      file.scan(file.rows,
+      file.scan(
+          file.rows,
           (number, read) -> {
             if (TileDirectory.print(prints, number) == TileDirectory.print(read.hash)) {
               unread[0] -= fingerprint(read);
