@@ -1,19 +1,25 @@
 package io.slicewatch.engine.tiles;
 
 import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.Bytes;
 import io.slicewatch.engine.memory.DamagedTileException;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.memory.TileFolder;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Opens the {@linkplain SavedTile saved tiles} of one snapshot, whose files may come with them. */
+/**
+ * Opens the {@linkplain SavedTile saved tiles} of one snapshot, whose files may come with them. Or
+ * only some of their rows come, and it makes tiles of those.
+ */
 public final class TileArrivals implements AutoCloseable {
-  private final TileFolder folder;
+  /** Rows that have come and are in no tile yet. See {@link TileSet} for their owners. */
+  private record Gathered(TileSet set, long owners, TileBatch batch) {}
 
-  /** For each set, the layer that stands for each saved one. */
-  private final Map<TileSet, Map<Long, Long>> layers = new HashMap<>();
+  private final TileFolder folder;
+  private final MemoryBudget budget;
+  private @Nullable Gathered gathered;
 
   /** The file that is arriving, or the tile that is being opened. */
   private @Nullable Long name;
@@ -22,6 +28,7 @@ public final class TileArrivals implements AutoCloseable {
 
   public TileArrivals(TileSpace space) {
     this.folder = space.folder;
+    this.budget = space.budget;
   }
 
   /** Takes a piece of the file whose entry comes next. */
@@ -35,14 +42,69 @@ public final class TileArrivals implements AutoCloseable {
     receivedBytes += length;
   }
 
-  /** Adds a tile to a set. It reads only the footer, unless the file has just come. */
+  /**
+   * Shows a test some rows, and keeps those that pass. Nothing finds them until they have been
+   * {@linkplain #flush flushed}.
+   *
+   * @param set with none, no row may pass
+   */
+  public void readRows(ByteReader in, @Nullable TileSet set, Predicate<TileRow> stays) {
+    long[] kinds = in.readAll(ByteReader::readLong).stream().mapToLong(kind -> kind).toArray();
+    List<TimeField> fields = in.readAll(TimeField::read);
+    int length = Bytes.getInt(in.array(), in.skip(Integer.BYTES));
+    int start = in.skip(length + Long.BYTES);
+    TileBatch batch = set == null ? new TileBatch(0) : batchFor(set, set.ownersOf(kinds), length);
+    fields.forEach(batch::listBy);
+    TileRow row = new TileRow();
+    for (int at = start; at < start + length; ) {
+      at = row.read(in.array(), at, kinds);
+      if (stays.test(row)) {
+        batch.add(row);
+      }
+    }
+  }
+
+  private TileBatch batchFor(TileSet set, long owners, int bytes) {
+    if (gathered != null
+        && (!gathered.set.equals(set)
+            || gathered.owners != owners
+            || gathered.batch.bytes() + bytes > budget.bytesInATile())) {
+      flush();
+    }
+    if (gathered == null) {
+      gathered = new Gathered(set, owners, new TileBatch(budget, budget.bytesInATile()));
+    }
+    return gathered.batch;
+  }
+
+  /** Makes a tile of the rows that have come. */
+  public void flush() {
+    if (gathered == null) {
+      return;
+    }
+    Gathered rows = gathered;
+    gathered = null;
+    if (rows.batch.count() > 0) {
+      name = folder.newName();
+      TileWriter.Written written = TileWriter.writeUnsynced(folder.files, name, rows.batch);
+      if (written == null) {
+        throw new IllegalArgumentException("this node's disk did not take it");
+      }
+      folder.noteUnsynced(name);
+      name = null;
+      rows.set.add(new Tile(folder, written.file()), written.prints(), /* isOneOfMany= */ true);
+    }
+    rows.batch.recycle();
+  }
+
+  /** Adds a tile to a set. It reads no row, unless the file has just come. */
   public void add(SavedTile.Entry entry, TileSet set) {
     boolean isNew = receivedBytes > 0;
     Tile tile = open(entry);
     if (isNew) {
       tile.file.check();
     }
-    join(tile, entry, set);
+    join(tile, set);
   }
 
   /**
@@ -56,8 +118,6 @@ public final class TileArrivals implements AutoCloseable {
     Tile tile = open(entry);
     tile.file.scan(
         tile.file.rows,
-        0,
-        tile.file.rows.blocks,
         (number, row) -> {
           if (tile.has(number) && !stays.test(row)) {
             tile.remove(number);
@@ -70,7 +130,7 @@ public final class TileArrivals implements AutoCloseable {
     } else if (isNew) {
       tile.file.checkOtherBlocks();
     }
-    join(tile, entry, set);
+    join(tile, set);
   }
 
   private Tile open(SavedTile.Entry entry) {
@@ -87,18 +147,14 @@ public final class TileArrivals implements AutoCloseable {
     }
     Tile tile = new Tile(folder, new TileFile(folder.files, entry.label.named(own), true));
     tile.setGone(entry.gone);
-    tile.firstHash = entry.firstHash;
     tile.dueBlock = entry.dueBlock;
     return tile;
   }
 
-  private void join(Tile tile, SavedTile.Entry entry, TileSet set) {
+  private void join(Tile tile, TileSet set) {
+    byte[] prints = tile.file.readPrints();
     name = null;
-    tile.layer =
-        layers
-            .computeIfAbsent(set, _ -> new HashMap<>())
-            .computeIfAbsent(entry.layer, _ -> set.newLayer());
-    set.add(tile);
+    set.add(tile, prints, /* isOneOfMany= */ true);
   }
 
   /** Lets go of a file that has not become a tile. */

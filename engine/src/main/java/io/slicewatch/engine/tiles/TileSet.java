@@ -5,30 +5,32 @@ import static java.util.Objects.requireNonNull;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.memory.DamagedTileException;
+import io.slicewatch.engine.memory.TableFullException;
 import io.slicewatch.engine.memory.TileFiles;
+import io.slicewatch.engine.tiles.TileReader.Naming;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ObjDoubleConsumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Idle rows on disk, which are found by their hashes, by their parents and by when they are due.
  * Memory keeps about 3 bytes for each. It is for the engine's thread, and writes on others.
+ *
+ * <p>A row is written once. Its tile is {@linkplain TileFold folded} with others only if it is
+ * small, or many of its rows have left, since a {@link TileDirectory} finds rows among any number
+ * of tiles.
  *
  * <p>A row is either <em>taken</em>, and is then the caller's, or only <em>seen</em>. One that is
  * asked for by a hash may be another's with a like hash. Whoever sees rows may ask for more
@@ -38,18 +40,22 @@ import org.jspecify.annotations.Nullable;
  * the tiles in which it has none, so the rows of one that trails can wait in tiles of their own.
  */
 public final class TileSet implements AutoCloseable {
-  private static final int DUE_READS_AT_ONCE = 64;
+  /** How many lists of children, or tiles' lists of due rows, are read side by side. */
+  private static final int LISTS_AT_ONCE = 64;
+
+  /**
+   * When a tile's first row is due, those of the next two seconds come with it. They lie all over
+   * the tile, so that it is read a few times at most if it was filled in a few seconds.
+   */
+  private static final long WAVE_TICKS = 256;
+
+  private static final int MOST_DUE_AT_ONCE = 1 << 16;
 
   /** After a tile could not be written, so many calls of {@link #tidy} pass before the next try. */
   private static final int CALLS_AFTER_FAILURE = 8;
 
-  /** With so many layers, new tiles wait for the folds that are under way. */
-  static final int MOST_LAYERS = 6 * TileFold.LAYERS;
-
-  /** Large folds go twice as fast as rows come, and go on slowly when none do. */
-  private static final double FOLD_STEPS_PER_NEW_TILE = 2;
-
-  private static final double FOLD_STEPS_PER_CALL = 1 / 32.0;
+  /** With so many small tiles, new ones wait for the fold that is under way. */
+  static final int MOST_SMALL_TILES = 6 * TileFold.TILES;
 
   final TileSpace space;
 
@@ -58,12 +64,13 @@ public final class TileSet implements AutoCloseable {
 
   private final TileFiles files;
   private final LongUnaryOperator ownersOfKind;
-  private final List<TileFold> folds = new ArrayList<>();
-  private @Nullable TileFinder finder;
+  private final TileDirectory directory;
+  private final BitSet usedSlots = new BitSet();
+  private @Nullable Tile[] bySlot = {};
+  private @Nullable TileFold fold;
   private @Nullable TileJob<Boolean> scrub;
   private @Nullable Tile scrubbed;
   private int scrubHand;
-  private long layers;
   private int callsToWait;
 
   /** No row is due before this. */
@@ -77,6 +84,7 @@ public final class TileSet implements AutoCloseable {
     this.ownersOfKind = ownersOfKind;
     this.space = space;
     this.files = space.folder.files;
+    this.directory = new TileDirectory(space);
   }
 
   public boolean isEmpty() {
@@ -88,15 +96,13 @@ public final class TileSet implements AutoCloseable {
     return tiles.size();
   }
 
-  /**
-   * Whether to start a tile now. Each adds a layer that every key must ask, so folds must keep up.
-   */
+  /** Whether to start a tile now. Folds must keep up with small ones. */
   public boolean mayWrite() {
-    return isDiskUsable() && (folds.isEmpty() || layerCount() < MOST_LAYERS);
-  }
-
-  private long layerCount() {
-    return tiles.stream().mapToLong(tile -> tile.layer).distinct().count();
+    long fullBytes = space.budget.bytesInATile();
+    return isDiskUsable()
+        && (fold == null
+            || tiles.stream().filter(tile -> TileFold.isSmall(tile, fullBytes)).count()
+                < MOST_SMALL_TILES);
   }
 
   private boolean isDiskUsable() {
@@ -136,15 +142,17 @@ public final class TileSet implements AutoCloseable {
         return;
       }
       Tile tile = new Tile(space.folder, written.file());
-      tile.layer = newLayer();
-      add(tile);
-      double share = (double) tile.file.rowBytes() / space.budget.bytesInATile();
-      folds.forEach(fold -> fold.allow(FOLD_STEPS_PER_NEW_TILE * share));
-      for (int i = 0; i < written.numbers().length; i++) {
-        if (!leaves.test(i)) {
-          tile.remove(written.numbers()[i]);
+      try {
+        for (int i = 0; i < written.numbers().length; i++) {
+          if (!leaves.test(i)) {
+            tile.remove(written.numbers()[i]);
+          }
         }
+      } catch (RuntimeException e) {
+        tile.release();
+        throw e;
       }
+      add(tile, written.prints(), /* isOneOfMany= */ false);
     }
 
     public void cancel() {
@@ -157,16 +165,42 @@ public final class TileSet implements AutoCloseable {
     return new Writing(batch);
   }
 
-  long newLayer() {
-    return layers++;
-  }
-
-  void add(Tile tile) {
-    tile.owners = Arrays.stream(tile.file.kinds).map(ownersOfKind).reduce(0, (a, b) -> a | b);
+  /** See {@link TileDirectory#add}. */
+  void add(Tile tile, byte[] prints, boolean isOneOfMany) {
+    tile.slot = usedSlots.nextClearBit(1);
+    if (tile.slot > PrintRun.SLOT_MASK) {
+      tile.release();
+      throw new TableFullException("a copy has too many files of idle instances");
+    }
+    usedSlots.set(tile.slot);
+    bySlot = tile.slot < bySlot.length ? bySlot : Arrays.copyOf(bySlot, 2 * tile.slot);
+    bySlot[tile.slot] = tile;
+    tile.owners = ownersOf(tile.file.kinds);
     tiles.add(tile);
     space.count(tile, 1);
-    finder = null;
     firstDueNs = Math.min(firstDueNs, tile.firstDueNs());
+    directory.add(tile, prints, isOneOfMany);
+  }
+
+  long ownersOf(long[] kinds) {
+    return Arrays.stream(kinds).map(ownersOfKind).reduce(0, (a, b) -> a | b);
+  }
+
+  /** Notes that a row has left one of the set's tiles, and tells whether it was still there. */
+  boolean remove(Tile tile, int number, long print) {
+    boolean wasThere = tile.remove(number);
+    if (wasThere) {
+      directory.remove(print, tile.slot);
+    }
+    return wasThere;
+  }
+
+  private boolean take(Tile tile, int number, TileRow row) {
+    return remove(tile, number, TileDirectory.print(row.hash));
+  }
+
+  private Tile tileOf(long name) {
+    return requireNonNull(bySlot[TileReader.slotOf(name)]);
   }
 
   /** Some rows that are to be read together. It is good until the set is tidied or gets a tile. */
@@ -176,19 +210,23 @@ public final class TileSet implements AutoCloseable {
 
     /** Adds the rows that may have some hashes, each xor a mask. */
     public Wanted withHashes(long[] hashes, int from, int to, long xor) {
-      if (!tiles.isEmpty()) {
-        finder = finder != null ? finder : new TileFinder(tiles);
-        finder.find(hashes, from, to, xor, search, space.scratch, rows);
-      }
+      directory.find(hashes, from, to, xor, search, this::add);
       return this;
     }
 
+    private void add(int slot, long hash) {
+      Tile tile = requireNonNull(bySlot[slot]);
+      if (tile.file.rows.spans(hash)) {
+        rows.add(TileReader.byHash(tile, tile.file.rows.blockOf(hash), hash));
+      }
+    }
+
     public void take(RowTaker taker) {
-      read(rows.build().toArray(), file -> file.rows, taking(taker));
+      read(rows.build().toArray(), Naming.ROW_BY_HASH, taking(taker));
     }
 
     public void see(Consumer<TileRow> seer) {
-      read(rows.build().toArray(), file -> file.rows, seeing(seer));
+      read(rows.build().toArray(), Naming.ROW_BY_HASH, seeing(seer));
     }
   }
 
@@ -199,8 +237,8 @@ public final class TileSet implements AutoCloseable {
   private TileReader.Visitor taking(RowTaker taker) {
     return new TileReader.Visitor() {
       @Override
-      public void visit(int tile, int number, TileRow row) {
-        if (tiles.get(tile).remove(number)) {
+      public void visit(Tile tile, int number, TileRow row) {
+        if (take(tile, number, row)) {
           taker.take(row);
         }
       }
@@ -212,20 +250,18 @@ public final class TileSet implements AutoCloseable {
     };
   }
 
-  private TileReader.Visitor seeing(Consumer<TileRow> seer) {
+  private static TileReader.Visitor seeing(Consumer<TileRow> seer) {
     return (tile, number, row) -> {
-      if (tiles.get(tile).has(number)) {
+      if (tile.has(number)) {
         seer.accept(row);
       }
     };
   }
 
-  /** Visits some rows once each, given each one's tile above its number in one of the indexes. */
-  private void read(
-      long[] wanted, Function<TileFile, TileIndex> indexOf, TileReader.Visitor visitor) {
-    if (wanted.length > 0) {
+  private void read(long[] names, Naming naming, TileReader.Visitor visitor) {
+    if (names.length > 0) {
       TileReader reader = space.idleReaders.isEmpty() ? new TileReader() : space.idleReaders.pop();
-      reader.read(tiles, wanted, indexOf, visitor);
+      reader.read(this::tileOf, names, naming, visitor);
       space.idleReaders.push(reader);
     }
   }
@@ -238,39 +274,35 @@ public final class TileSet implements AutoCloseable {
   public boolean takeChildren(int[] parents, int mostRows, RowTaker taker) {
     long[] lists = findLists(parents);
     int taken = 0;
-    for (int from = 0; from < lists.length; from += DUE_READS_AT_ONCE) {
-      long[] some =
-          Arrays.copyOfRange(lists, from, Math.min(lists.length, from + DUE_READS_AT_ONCE));
+    for (int from = 0; from < lists.length; from += LISTS_AT_ONCE) {
+      long[] some = Arrays.copyOfRange(lists, from, Math.min(lists.length, from + LISTS_AT_ONCE));
       long[] children = children(some, mostRows - taken + 1L);
-      read(children, file -> file.rows, taking(taker));
+      read(children, Naming.ROW_BY_NUMBER, taking(taker));
       taken += children.length;
       if (taken > mostRows) {
         return false;
       }
-      Arrays.stream(some)
-          .forEach(list -> tiles.get((int) (list >>> Integer.SIZE)).emptyLists.set((int) list));
+      Arrays.stream(some).forEach(list -> tileOf(list).emptyLists.set((int) list));
     }
     return true;
   }
 
   public void seeChildren(int[] parents, Consumer<TileRow> seer) {
     for (long list : findLists(parents)) {
-      read(children(new long[] {list}, Long.MAX_VALUE), file -> file.rows, seeing(seer));
+      read(children(new long[] {list}, Long.MAX_VALUE), Naming.ROW_BY_NUMBER, seeing(seer));
     }
   }
 
   private long[] findLists(int[] parents) {
     LongStream.Builder lists = LongStream.builder();
-    for (int i = 0; i < tiles.size(); i++) {
-      Tile tile = tiles.get(i);
-      long above = (long) i << Integer.SIZE;
+    for (Tile tile : tiles) {
       TileIndex index = tile.file.parents;
       for (int parent = 0; index != null && parent < parents.length; parent++) {
         index.forEachRow(
             TileWriter.hashOfParent(parents[parent]),
             list -> {
               if (!tile.emptyLists.get(list)) {
-                lists.add(above | list);
+                lists.add(TileReader.byNumber(tile, list));
               }
             });
       }
@@ -284,13 +316,13 @@ public final class TileSet implements AutoCloseable {
     long[] left = {most};
     read(
         lists,
-        file -> requireNonNull(file.parents),
+        Naming.LIST_BY_NUMBER,
         (tile, _, list) -> {
           ByteReader in = new ByteReader(list.bytes, list.at, list.length);
           for (int number = 0; in.hasMore() && left[0] > 0; ) {
             number += in.readCount();
-            if (tiles.get(tile).has(number)) {
-              children.add((long) tile << Integer.SIZE | number);
+            if (tile.has(number)) {
+              children.add(TileReader.byNumber(tile, number));
               left[0]--;
             }
           }
@@ -320,39 +352,58 @@ public final class TileSet implements AutoCloseable {
         othersDueNs = Math.min(othersDueNs, tile.firstDueNs());
       }
     }
-    int[] taken = {0};
-    TileRow row = new TileRow();
-    while (true) {
-      long limitNs = taken[0] < mostRows ? lastNs : Math.min(leastNs, lastNs);
-      List<Tile> read = new ArrayList<>();
-      List<TileFiles.Read> reads = new ArrayList<>();
-      while (reads.size() < DUE_READS_AT_ONCE
+    for (long taken = 0; ; ) {
+      long limitNs = taken < mostRows ? lastNs : Math.min(leastNs, lastNs);
+      long wanted = taken < mostRows ? mostRows - taken : Long.MAX_VALUE;
+      List<DueBlocks> waves = new ArrayList<>();
+      while (waves.size() < LISTS_AT_ONCE
+          && (waves.isEmpty() || listedRows(waves) < Math.min(wanted, MOST_DUE_AT_ONCE))
           && !queue.isEmpty()
           && queue.element().firstDueNs() <= limitNs) {
         Tile tile = queue.remove();
-        read.add(tile);
-        reads.add(tile.file.readDue(tile.dueBlock++));
+        int end = tile.file.dueBlockAfter(tile.file.dueTicks[tile.dueBlock] + WAVE_TICKS);
+        waves.add(new DueBlocks(tile, tile.dueBlock, end));
+        tile.dueBlock = end;
         queue.add(tile);
       }
-      if (reads.isEmpty()) {
+      if (waves.isEmpty()) {
         long ownDueNs = queue.isEmpty() ? TileRow.NEVER : queue.element().firstDueNs();
         firstDueNs = Math.min(ownDueNs, othersDueNs);
         return ownDueNs - 1;
       }
-      files.read(reads);
-      for (int i = 0; i < reads.size(); i++) {
-        Tile tile = read.get(i);
-        tile.file.visitDue(
-            reads.get(i),
-            row,
-            (number, due) -> {
-              if (tile.remove(number)) {
-                taken[0]++;
-                taker.take(due);
-              }
-            });
-      }
+      long[] names = namesIn(waves);
+      read(names, Naming.ROW_BY_NUMBER, taking(taker));
+      taken += names.length;
     }
+  }
+
+  /** Some blocks of a tile's list by due time. */
+  private record DueBlocks(Tile tile, int from, int to) {}
+
+  private static long listedRows(List<DueBlocks> some) {
+    return some.stream().mapToLong(each -> each.to - each.from).sum()
+        * TileFile.ROWS_IN_A_DUE_BLOCK;
+  }
+
+  /** Returns the names of the rows that are left of some blocks. */
+  private long[] namesIn(List<DueBlocks> some) {
+    List<TileFiles.Read> reads =
+        some.stream().map(each -> each.tile.file.readDue(each.from, each.to)).toList();
+    files.read(reads);
+    LongStream.Builder names = LongStream.builder();
+    for (int i = 0; i < reads.size(); i++) {
+      Tile tile = some.get(i).tile;
+      tile.file.visitDue(
+          reads.get(i),
+          some.get(i).from,
+          some.get(i).to,
+          number -> {
+            if (tile.has(number)) {
+              names.add(TileReader.byNumber(tile, number));
+            }
+          });
+    }
+    return names.build().toArray();
   }
 
   /** Sees the rows that may be due by a time, until the seer returns false. Then so does this. */
@@ -360,12 +411,14 @@ public final class TileSet implements AutoCloseable {
     boolean[] goesOn = {true};
     for (int i = 0; firstDueNs <= untilNs && i < tiles.size() && goesOn[0]; i++) {
       Tile tile = tiles.get(i);
-      long[] ticks = tile.file.dueTicks;
-      for (int block = tile.dueBlock;
-          goesOn[0] && block < ticks.length && ticks[block] << TileRow.TICK_BITS <= untilNs;
-          block++) {
-        tile.file.scanDue(
-            block, (number, row) -> goesOn[0] = goesOn[0] && (!tile.has(number) || seer.test(row)));
+      int end = tile.file.dueBlockAfter(untilNs >> TileRow.TICK_BITS);
+      // The first few rows go alone, since the seer may want only one.
+      for (int from = tile.dueBlock, to; goesOn[0] && from < end; from = to) {
+        to = from == tile.dueBlock ? from + 1 : end;
+        read(
+            namesIn(List.of(new DueBlocks(tile, from, to))),
+            Naming.ROW_BY_NUMBER,
+            (_, _, row) -> goesOn[0] = goesOn[0] && seer.test(row));
       }
     }
     return goesOn[0];
@@ -377,8 +430,6 @@ public final class TileSet implements AutoCloseable {
       if (tile.mayHaveKind(kinds)) {
         tile.file.scan(
             tile.file.rows,
-            0,
-            tile.file.rows.blocks,
             (number, row) -> {
               if (tile.has(number) && kinds.test(row.kind)) {
                 seer.accept(row);
@@ -394,10 +445,8 @@ public final class TileSet implements AutoCloseable {
     if (tile != null) {
       tile.file.scan(
           tile.file.rows,
-          0,
-          tile.file.rows.blocks,
           (number, row) -> {
-            if (kinds.test(row.kind) && tile.remove(number)) {
+            if (kinds.test(row.kind) && take(tile, number, row)) {
               taker.take(row);
             }
           });
@@ -421,31 +470,29 @@ public final class TileSet implements AutoCloseable {
    */
   public void tidy() {
     callsToWait = Math.max(0, callsToWait - 1);
-    for (TileFold fold : List.copyOf(folds)) {
-      if (fold.takeIn(this::add) > 0) {
-        finder = null;
-      }
-      if (fold.isOver()) {
-        callsToWait = fold.hasFailed() ? CALLS_AFTER_FAILURE : callsToWait;
-        folds.remove(fold);
-        fold.close();
-      }
+    if (fold != null && fold.isDone()) {
+      callsToWait = fold.takeIn(this) ? callsToWait : CALLS_AFTER_FAILURE;
+      endFold();
     }
-    if (!folds.isEmpty()) {
-      boolean isUrgent = isWasteful() || layerCount() > MOST_LAYERS - TileFold.LAYERS;
-      folds.forEach(fold -> fold.allow(isUrgent ? Integer.MAX_VALUE : FOLD_STEPS_PER_CALL));
-    }
-    if (tiles.removeIf(this::dropIfEmpty)) {
-      finder = null;
+    directory.tidy();
+    if (tiles.removeIf(this::dropIfEmpty) && tiles.isEmpty()) {
+      directory.clear();
     }
     if (scrub != null && scrub.isDone()) {
       scrub.finish();
       endScrub();
     }
-    List<Tile> chosen = tiles.isEmpty() || !isDiskUsable() ? List.of() : chooseFold();
-    if (!chosen.isEmpty()) {
-      folds.add(new TileFold(space, chosen, newLayer()));
+    if (fold == null && !tiles.isEmpty() && isDiskUsable()) {
+      List<Tile> chosen = TileFold.choose(tiles, space.budget.bytesInATile(), this::awaitedOwners);
+      fold = chosen.isEmpty() ? null : new TileFold(space, chosen);
     }
+  }
+
+  private void endFold() {
+    if (fold != null) {
+      fold.close();
+    }
+    fold = null;
   }
 
   private boolean dropIfEmpty(Tile tile) {
@@ -456,62 +503,18 @@ public final class TileSet implements AutoCloseable {
   }
 
   private void drop(Tile tile) {
+    usedSlots.clear(tile.slot);
+    bySlot[tile.slot] = null;
     space.count(tile, -1);
     tile.release();
   }
 
   /**
-   * Chooses the smallest layers that are many and of about one size. Or, if a quarter of all rows
-   * have left, the layer that most have left.
-   */
-  private List<Tile> chooseFold() {
-    Map<Long, List<Tile>> byLayer = new TreeMap<>();
-    tiles.forEach(tile -> byLayer.computeIfAbsent(tile.layer, _ -> new ArrayList<>()).add(tile));
-    List<List<Tile>> idle =
-        byLayer.values().stream()
-            .filter(layer -> folds.stream().noneMatch(fold -> fold.involves(layer.getFirst())))
-            .sorted(Comparator.comparingLong(TileSet::liveBytes))
-            .toList();
-    long[] awaited = idle.stream().mapToLong(this::awaitedOwners).toArray();
-    for (int from = 0; from + TileFold.LAYERS <= idle.size(); from++) {
-      long mostBytes = Math.max(space.budget.bytesInATile() / 4, 4 * liveBytes(idle.get(from)));
-      long owners = awaited[from];
-      List<List<Tile>> alike =
-          IntStream.range(from, idle.size())
-              .filter(layer -> awaited[layer] == owners)
-              .mapToObj(idle::get)
-              .takeWhile(layer -> liveBytes(layer) <= mostBytes)
-              .toList();
-      if (alike.size() >= TileFold.LAYERS) {
-        return alike.stream().limit(4 * TileFold.LAYERS).flatMap(List::stream).toList();
-      }
-    }
-    return folds.isEmpty() && isWasteful()
-        ? Collections.max(idle, Comparator.comparingLong(TileSet::goneRows))
-        : List.of();
-  }
-
-  /**
-   * Returns the owners of a layer's rows if some other has passed their deadlines, and otherwise 0.
+   * Returns the owners of a tile's rows if some other has passed their deadlines, and otherwise 0.
    * Folded with that one's rows, they would all be taken at once.
    */
-  private long awaitedOwners(List<Tile> layer) {
-    return layer.stream()
-        .filter(tile -> tile.firstDueNs() <= askedNs)
-        .mapToLong(tile -> tile.owners)
-        .reduce(0, (a, b) -> a | b);
-  }
-
-  private boolean isWasteful() {
-    return 3 * goneRows(tiles) > tiles.stream().mapToLong(tile -> tile.rows).sum();
-  }
-
-  private static long liveBytes(List<Tile> some) {
-    return some.stream().mapToLong(Tile::liveBytes).sum();
-  }
-
-  private static long goneRows(List<Tile> some) {
-    return some.stream().mapToLong(tile -> tile.file.rows.rows - tile.rows).sum();
+  private long awaitedOwners(Tile tile) {
+    return tile.firstDueNs() <= askedNs ? tile.owners : 0;
   }
 
   /**
@@ -548,22 +551,24 @@ public final class TileSet implements AutoCloseable {
     scrubbed = null;
   }
 
-  /** Returns those tiles, as they are now, whose hashes pass a test. Each must be closed. */
-  public List<SavedTile> save(Predicate<PositionRange> hashes) {
+  /**
+   * Returns the tiles, as they are now, that may have hashes in a range. Those with the same owners
+   * come together. Each must be closed.
+   */
+  public List<SavedTile> save(PositionRange hashes) {
     return tiles.stream()
-        .filter(tile ->
-            tile.rows > 0 && hashes.test(new PositionRange(tile.firstHash, tile.lastHash())))
-        .map(tile -> new SavedTile(tile, files))
+        .filter(tile -> tile.rows > 0 && hashes.overlaps(tile.file.rows.first, tile.file.rows.last))
+        .sorted(Comparator.comparingLong(tile -> tile.owners))
+        .map(tile -> new SavedTile(tile, hashes))
         .toList();
   }
 
   @Override
   public void close() {
     endScrub();
-    folds.forEach(TileFold::close);
-    folds.clear();
+    endFold();
     tiles.forEach(this::drop);
     tiles.clear();
-    finder = null;
+    directory.clear();
   }
 }

@@ -18,19 +18,18 @@ import org.jspecify.annotations.Nullable;
 /** Writes one batch as a {@link TileFile}, and reads it back. It runs on any one thread. */
 final class TileWriter {
   private static final int WRITE_BYTES = 256 << 10;
-  private static final int DUE_BLOCK_BYTES = 8 << 10;
   private static final int FETCHED_ROWS = 128;
   private static final int SAMPLES = 16;
   private static final int MOST_SAMPLE_BYTES = 256;
 
-  /** The file, and for each row of the batch, its number there. */
+  /** The file, its prints, and for each row of the batch, its number there. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Written(TileFile file, int[] numbers) {}
+  record Written(TileFile file, byte[] prints, int[] numbers) {}
 
   private final TileFiles files;
   private final long name;
   private final TileBatch batch;
-  private final ByteWriter out = new ByteWriter(4096);
+  private final ByteWriter out;
   private final TileParity parity = new TileParity();
   private final TileRow row = new TileRow();
   private final List<Long> dueTicks = new ArrayList<>();
@@ -51,6 +50,7 @@ final class TileWriter {
     this.files = files;
     this.name = name;
     this.batch = batch;
+    this.out = new ByteWriter(Math.min(2 * batch.bytes(), WRITE_BYTES + WRITE_BYTES / 8));
   }
 
   /**
@@ -58,11 +58,22 @@ final class TileWriter {
    * anything else.
    */
   static @Nullable Written write(TileFiles files, long name, TileBatch batch) {
+    // Once it is synced the page cache may drop it, and reading it back would cost the disk.
+    Written written = writeUnsynced(files, name, batch);
+    if (written != null && !files.sync(name)) {
+      written.file.free();
+      return null;
+    }
+    return written;
+  }
+
+  /** Does the same, but for making it durable. */
+  static @Nullable Written writeUnsynced(TileFiles files, long name, TileBatch batch) {
     return files.hasRoom(2L * batch.bytes()) ? new TileWriter(files, name, batch).write() : null;
   }
 
   private @Nullable Written write() {
-    TileIndex index = TileIndex.forRowsOf(batch);
+    TileIndex index = TileIndex.forRowsOf(batch, /* hasTags= */ false);
     int[] order = writeByHash(batch, index);
     int[] numbers = new int[order.length];
     for (int number = 0; number < order.length; number++) {
@@ -70,23 +81,26 @@ final class TileWriter {
     }
     writeByDue(numbers);
     TileBatch lists = listChildren(numbers);
-    TileIndex parents = lists.count() == 0 ? null : TileIndex.forRowsOf(lists);
+    TileIndex parents = lists.count() == 0 ? null : TileIndex.forRowsOf(lists, /* hasTags= */ true);
     if (parents != null) {
-      writeByHash(lists, parents);
+      int[] listOrder = writeByHash(lists, parents);
+      for (int number = 0; number < listOrder.length; number++) {
+        parents.setTag(number, lists.hash(listOrder[number]));
+      }
     }
     Map<Long, int[]> rowsByKind = batch.rowsByKind();
     for (TimeField field : batch.timeFields()) {
       timeLists.add(writeByTime(field, requireNonNull(rowsByKind.get(field.kind())), numbers));
     }
+    writePrints(numbers);
     int footerAt = offset();
     writeFooter(index, parents, order);
     flush();
     byte[] end = parity.finish();
-    if (!hadRoom || !files.write(name, flushed, end, 0, end.length) || !files.sync(name)) {
+    if (!hadRoom || !files.write(name, flushed, end, 0, end.length)) {
       return null;
     }
-    TileFile file = readBack(new TileFile.Label(name, name, footerAt, flushed));
-    return file == null ? null : new Written(file, numbers);
+    return readBack(new TileFile.Label(name, name, footerAt, flushed), numbers);
   }
 
   /** Returns the indexes of the rows, in the order in which it wrote them. */
@@ -103,17 +117,16 @@ final class TileWriter {
       order[ends[index.blockOf(rows.hash(i))]++] = i;
     }
     for (int block = 0, number = 0; block < index.blocks; block++) {
-      index.setBlock(block, number, ends[block] - number, offset());
+      index.setBlock(block, number, offset());
       if (number < ends[block]) {
         startBlock();
         for (; number < ends[block]; number++) {
           copyInOrder(rows, order, number);
-          index.setRow(block, number, rows.hash(order[number]));
         }
         endBlock();
       }
     }
-    index.setBlock(index.blocks, order.length, 0, offset());
+    index.setBlock(index.blocks, order.length, offset());
     return order;
   }
 
@@ -122,21 +135,16 @@ final class TileWriter {
     for (int i = 0; i < numbers.length; i++) {
       batch.read(i, row);
       if (row.dueTick >= 0) {
-        due[dueRows++] = row.dueTick << TileBatch.ROW_BITS | i;
+        due[dueRows++] = row.dueTick << TileBatch.ROW_BITS | numbers[i];
       }
     }
     Arrays.sort(due, 0, dueRows);
-    int[] order = new int[dueRows];
-    Arrays.setAll(order, next -> (int) due[next] & ((1 << TileBatch.ROW_BITS) - 1));
-    int[] numbersInOrder = new int[dueRows];
-    Arrays.setAll(numbersInOrder, next -> numbers[order[next]]);
     for (int next = 0; next < dueRows; ) {
       dueTicks.add(due[next] >>> TileBatch.ROW_BITS);
       dueOffsets.add(offset());
       startBlock();
-      for (; next < dueRows && out.size() - blockAt < DUE_BLOCK_BYTES; next++) {
-        out.writeVarint(numbersInOrder[next]);
-        copyInOrder(batch, order, next);
+      for (int end = Math.min(dueRows, next + TileFile.ROWS_IN_A_DUE_BLOCK); next < end; next++) {
+        out.writeVarint(due[next] & ((1 << TileBatch.ROW_BITS) - 1));
       }
       endBlock();
     }
@@ -207,6 +215,18 @@ final class TileWriter {
     return (long) parent << Integer.SIZE | Integer.toUnsignedLong(parent);
   }
 
+  private void writePrints(int[] numbers) {
+    startBlock();
+    int start = out.skip(numbers.length * TileDirectory.STORED_BYTES);
+    for (int i = 0; i < numbers.length; i++) {
+      long stored = TileDirectory.stored(batch.hash(i));
+      int at = start + numbers[i] * TileDirectory.STORED_BYTES;
+      Bytes.putInt(out.array(), at, (int) stored);
+      out.array()[at + Integer.BYTES] = (byte) (stored >>> Integer.SIZE);
+    }
+    endBlock();
+  }
+
   private void writeFooter(TileIndex index, @Nullable TileIndex parents, int[] order) {
     startBlock();
     out.writeByte(TileFile.VERSION);
@@ -239,7 +259,7 @@ final class TileWriter {
   }
 
   /** What is in memory, or in older tiles, goes only once it is known to be in the file. */
-  private @Nullable TileFile readBack(TileFile.Label label) {
+  private @Nullable Written readBack(TileFile.Label label, int[] numbers) {
     try {
       TileFile file = new TileFile(files, label, false);
       long[] unread = {0};
@@ -247,10 +267,17 @@ final class TileWriter {
         batch.read(i, row);
         unread[0] += fingerprint(row);
       }
-      file.scan(file.rows, 0, file.rows.blocks, (_, read) -> unread[0] -= fingerprint(read));
+      byte[] prints = file.readPrints();
+      file.scan(
+          file.rows,
+          (number, read) -> {
+            if (TileDirectory.print(prints, number) == TileDirectory.print(read.hash)) {
+              unread[0] -= fingerprint(read);
+            }
+          });
       if (unread[0] == 0 && file.checkOtherBlocks() == dueRows) {
         file.mends = true;
-        return file;
+        return new Written(file, prints, numbers);
       }
       file.free();
       files.warn(
