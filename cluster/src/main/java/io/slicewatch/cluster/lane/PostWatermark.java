@@ -60,6 +60,7 @@ public final class PostWatermark {
   private final int lane;
   private ClusterMap map;
   private long askedNs;
+  private long lastNs;
   private boolean inheritsPosts;
 
   // What the watching lane said last, and when. They count only in a lane that follows it.
@@ -145,14 +146,19 @@ public final class PostWatermark {
 
   /** Holds the posted types in the next frontier at the watermark. */
   LaneFrontier hold(LaneFrontier next) {
-    long watermarkNs = Math.min(clock.nowNs() - SLACK_NS, trouble.hold(promiseNs()));
+    lastNs = Math.min(clock.nowNs() - SLACK_NS, trouble.hold(promiseNs()));
     Map<String, Long> limits = new HashMap<>();
     for (String type : types.all()) {
-      limits.put(type, watermarkNs);
+      limits.put(type, lastNs);
     }
     LaneFrontier held = next.holding(limits, draft.state().frontier());
     trouble.beforeFrontier(held);
     return held;
+  }
+
+  /** The watermark that {@link #hold} last used. */
+  long lastNs() {
+    return lastNs;
   }
 
   private long promiseNs() {

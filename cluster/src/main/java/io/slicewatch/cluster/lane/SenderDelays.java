@@ -106,13 +106,21 @@ final class SenderDelays {
     return delayNs > last.delayNs() || clock.nowNs() - last.atNs() > lastsNs;
   }
 
-  /** Takes a frontier up to which all posts have arrived, and holds each type its delay behind. */
-  LaneFrontier hold(LaneFrontier next) {
+  /**
+   * Takes a frontier up to which all posts have arrived, and holds each type its delay behind. That
+   * leaves room for the retries of posts that a backlog has kept out.
+   *
+   * @param arrivedNs a later time up to which they have arrived, if a full disk can be freed only
+   *     by judging all that is before that frontier
+   */
+  LaneFrontier hold(LaneFrontier next, long arrivedNs) {
     if (draft.state().senderDelays().isEmpty()) {
       return next;
     }
     Map<String, Long> limits = new HashMap<>();
-    types.all().forEach(type -> limits.put(type, next.ofType(type) - types.delayNs(type)));
+    for (String type : types.all()) {
+      limits.put(type, Math.max(next.ofType(type), arrivedNs) - types.delayNs(type));
+    }
     return next.holding(limits, draft.state().frontier());
   }
 }

@@ -13,9 +13,9 @@ import java.util.function.Predicate;
  * so. They are looked up only when their row fails, and at further drops.
  */
 final class Abandoned {
-  private final BindingMap dropsByBinding;
+  private final SpillingMap dropsByBinding;
 
-  Abandoned(BindingMap dropsByBinding) {
+  Abandoned(SpillingMap dropsByBinding) {
     this.dropsByBinding = dropsByBinding;
   }
 
@@ -53,9 +53,7 @@ final class Abandoned {
   }
 
   void dismiss(Predicate<Stretch> covered) {
-    dropsByBinding
-        .choose((_, _) -> 0)
-        .forEach(binding -> put(binding, Drops.without(drops(binding), covered)));
+    dropsByBinding.forEachChosen((_, _) -> true, binding -> put(binding, Drops.without(drops(binding), covered)));
     if (isEmpty()) {
       clear();
     }
@@ -79,7 +77,7 @@ final class Abandoned {
     return new ByteReader(bytes, 0, bytes.length).readAll(DoubtCodec::readStretch);
   }
 
-  BindingMap map() {
+  SpillingMap map() {
     return dropsByBinding;
   }
 

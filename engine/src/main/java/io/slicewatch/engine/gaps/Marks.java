@@ -66,7 +66,7 @@ final class Marks {
   private long extensionNs;
 
   Marks(RuleShape shape, Timeline timeline, Instances rows, Room room) {
-    this.map = SpillingMap.ofWholeBindings(room, rows, shape, this::fingerprint);
+    this.map = new SpillingMap(room, rows, shape.partMasks, this::fingerprint);
     this.timeline = timeline;
     this.rows = rows;
     this.rule = shape.version.index();

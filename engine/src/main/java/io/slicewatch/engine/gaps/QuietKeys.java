@@ -24,14 +24,14 @@ final class QuietKeys {
   private final Cases cases;
 
   /** The time until which each binding is not known to have had a quiet time. */
-  private final BindingMap busy;
+  private final SpillingMap busy;
 
   /** Events were not noted until this time, as the state came from an earlier release. */
   private long unnotedUntilNs = Long.MIN_VALUE;
 
   private long cutNs = Long.MIN_VALUE;
 
-  QuietKeys(Cases cases, BindingMap busy) {
+  QuietKeys(Cases cases, SpillingMap busy) {
     this.cases = cases;
     this.busy = busy;
   }
@@ -145,7 +145,7 @@ final class QuietKeys {
   /** Puts off the lulls that are not complete when timers get longer. */
   void prolong(long nowNs, long byNs) {
     pass(nowNs - 1);
-    busy.choose((_, _) -> 0).forEach(each -> put(each, Value.later(untilNs(each), byNs)));
+    busy.forEachChosen((_, _) -> true, each -> put(each, Value.later(untilNs(each), byNs)));
   }
 
   /** Frees what no step after a time can need. */
@@ -166,7 +166,7 @@ final class QuietKeys {
     unnotedUntilNs = Math.max(unnotedUntilNs, in == null ? savedNs : in.readLong());
   }
 
-  BindingMap map() {
+  SpillingMap map() {
     return busy;
   }
 }

@@ -11,6 +11,7 @@ import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,59 @@ class DoubtOnDiskTest extends Scenarios {
     assertThat(violations()).map(verdict -> verdict.binding().get("hold")).containsExactly("new");
   }
 
+  @Test
+  void soAreParentsWhoseEventsWereDropped() {
+    rule(
+        """
+        per account, hold {
+          state start  { on close -> closed }
+          state closed { on hold fail "closed"  after 1h -> done }
+        }
+        """);
+    IntStream.range(0, HOLDS).forEach(i -> trace.close(1 + i / 200, "a" + i).lost());
+    trace.hold(260, "a7", "h7").hold(260, "other", "new");
+
+    assertThat(doubtBytesAt(250)).isLessThan(MEMORY_BYTES);
+    assertThat(verdictsOfHolds()).containsExactly("h7");
+  }
+
+  @Test
+  void andTotalsThatHaveMissedAnAmount() {
+    rule(
+        """
+        per hold {
+          var total: int = 0
+          state start { on capture set total = total + amount  on release if total > 0 fail "paid" }
+        }
+        """);
+    IntStream.range(0, HOLDS).forEach(i -> trace.capture(1 + i / 200, "h" + i, 1).lost());
+    trace.capture(260, "h7", 1).release(261, "h7").capture(260, "new", 1).release(261, "new");
+
+    assertThat(doubtBytesAt(250)).isLessThan(MEMORY_BYTES);
+    assertThat(violations()).map(verdict -> verdict.binding().get("hold")).containsExactly("new");
+  }
+
+  @Test
+  void andKeysThatHaveNotBeenQuietSinceAGap() {
+    rule(
+        """
+        per account, hold {
+          state start { on hold -> open }
+          state open  { on release -> done  on close -> open  after 300s fail "open" -> done }
+        }
+        """);
+    retire(0, 1, "hold");
+    IntStream.range(0, HOLDS).forEach(i -> trace.close(2 + i / 200, "a" + i));
+    trace.hold(690, "a7", "h7");
+
+    assertThat(doubtBytesAt(250)).isLessThan(MEMORY_BYTES);
+    assertThat(violations()).map(verdict -> verdict.binding().get("hold")).containsExactly("h7");
+  }
+
+  private List<String> verdictsOfHolds() {
+    return verdicts().stream().map(v -> v.binding().get("hold")).filter(Objects::nonNull).toList();
+  }
+
   private void rule(String text) {
     program = Program.of(RuleSet.compile(EVENTS + "rule r " + text));
   }
@@ -94,9 +148,13 @@ class DoubtOnDiskTest extends Scenarios {
   }
 
   private List<Verdict> violations() {
+    return verdicts().stream().filter(Verdict::isViolation).toList();
+  }
+
+  private List<Verdict> verdicts() {
     List<Verdict> verdicts = Fleet.within(program, MEMORY_BYTES).run(trace.inputs(), at(1_000));
     assertThat(Fleet.restless(program, new SplittableRandom(1)).run(trace.inputs(), at(1_000)))
         .isEqualTo(verdicts);
-    return verdicts.stream().filter(Verdict::isViolation).toList();
+    return verdicts;
   }
 }

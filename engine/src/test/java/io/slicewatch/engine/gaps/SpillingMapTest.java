@@ -11,6 +11,7 @@ import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.engine.memory.SpillSpace;
 import io.slicewatch.wire.Keys;
+import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -43,6 +44,29 @@ final class SpillingMapTest {
       assertThat(map.size()).isZero();
       map.clear();
       assertThat(pages.coldBytes()).isZero();
+    } finally {
+      slabs.close();
+    }
+  }
+
+  @Test
+  void aParentOnDiskIsDueBeforeItsChildOfTheSameTime() {
+    Slabs slabs = new Slabs();
+    try (Pages pages = new Pages(slabs)) {
+      SpillSpace space = new SpillSpace(slabs, pages);
+      space.limitTo(new MemoryBudget(1));
+      SpillingMap map = new SpillingMap(new Room(), Tallyfin.PROGRAM, new int[] {1}, space);
+      map.put(key(1), new byte[0], 5);
+      map.put(key(2), new byte[0], 6);
+      map.relieve(true);
+      ByteArrayOutputStream both = new ByteArrayOutputStream();
+      both.writeBytes(key(1).keys());
+      both.writeBytes(key(3).keys());
+      map.put(new Binding(3, both.toByteArray()), new byte[0], 5);
+
+      assertThat(map.near.size()).isOne();
+      assertThat(map.firstDueBy(5)).isEqualTo(key(1));
+      map.clear();
     } finally {
       slabs.close();
     }

@@ -9,6 +9,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.DropReason;
@@ -239,6 +240,28 @@ class BatchedPostsTest extends ClusterScenario {
     Post.Part part = new Post.Part("visitor", Post.Numbering.NODE, 0, 0, null, List.of(tagged));
     post(1, new Post(open.schemas(), List.of(part), open.values(), null));
     run(8000);
+  }
+
+  /** The capture comes in time, in one post with an event that is later than all in the logs. */
+  @Test
+  void fullDisksTakeAPostForItsOldEventAndThenJudgeAllThatTheyHold() {
+    Application sensor = connect("sensor", "lock", "hold");
+    startNs = world.trueTimeNs();
+    sensor.emit("hold", Map.of("id", "paid"));
+    sensor.emit("hold", Map.of("id", "planted"));
+    for (int step = 0; step < 200; step++) {
+      if (step == 20) {
+        cluster.hosts().forEach(host -> host.disk().setCapacity(200 << 20));
+      } else if (step == 45) {
+        Posted lines = at(500, "pay", "capture", "paid", new Posted(RULES));
+        assertThat(post(0, at(4400, "pay", "lock", "a", lines).unnumbered()).refused()).isEmpty();
+      }
+      sensor.emit("lock", Map.of("id", "a"));
+      run(100);
+    }
+
+    assertThat(keysOf(Verdict::isViolation)).containsExactly("planted");
+    assertThat(subscriber.verdicts()).hasSize(1);
   }
 
   @Test

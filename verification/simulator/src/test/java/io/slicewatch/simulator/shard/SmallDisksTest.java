@@ -59,7 +59,6 @@ class SmallDisksTest {
   }
 
   @Test
-  @KnownBug("N7021")
   void soIsOneThatOutgrowsThemWithinAStatedDelay() {
     assertALargeLogIsFinished(rig -> {
       Post.Part none = new Post.Part("", Post.Numbering.NODE, 0, 0, null, List.of());
