@@ -290,7 +290,7 @@ final class EventRoutes {
             options.toPost(events, call.body()),
             events instanceof RefusedBody,
             options.onArrival(),
-            call.arrival().earliestNs(),
+            call.arrival().earliestNs(options.waitedNs()),
             call.arrival().readNs(),
             change,
             again)

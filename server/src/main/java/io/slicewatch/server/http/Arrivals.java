@@ -205,6 +205,14 @@ public final class Arrivals {
       return earliestNs;
     }
 
+    /**
+     * The same for a post whose client says how long it has waited. That includes any time behind a
+     * slow answer, which must not count twice.
+     */
+    public long earliestNs(long waitedNs) {
+      return earlier(reachedNs, earliestNs + waitedNs);
+    }
+
     public long readNs() {
       return readNs;
     }

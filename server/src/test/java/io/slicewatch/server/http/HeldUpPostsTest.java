@@ -6,6 +6,8 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.slicewatch.server.net.HandshakeStarts;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An answer takes a while, and a post follows it at once. The port never ticks in between. */
 class HeldUpPostsTest {
@@ -23,6 +25,21 @@ class HeldUpPostsTest {
     answer(first);
 
     assertThat(post().earliestNs()).isEqualTo(dueNs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100_000_000, 300_000_000, 900_000_000})
+  void aWaitThatItsClientStatesCountsOnce(long waitedNs) throws InterruptedException {
+    Arrivals.Arrival first = post();
+    Thread.sleep(SLOW);
+    long answeredNs = System.nanoTime();
+    answer(first);
+    Arrivals.Arrival next = post();
+
+    assertThat(next.earliestNs(waitedNs) - waitedNs)
+        .isBetween(
+            Math.min(first.readNs(), answeredNs - waitedNs),
+            Math.min(first.readNs(), next.readNs() - waitedNs));
   }
 
   @Test

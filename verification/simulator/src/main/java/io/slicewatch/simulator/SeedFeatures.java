@@ -91,6 +91,11 @@ record SeedFeatures(
     return seed / RANGE >= 14 && !isUpgraded;
   }
 
+  /** Whether the faults strike a cluster whose shards are behind. */
+  static boolean fallsBehind(long seed) {
+    return seed / RANGE >= 15;
+  }
+
   /** Whether some lines of its rules say {@code resolve}, which needs the highest level. */
   boolean resolves() {
     return language == Language.MIXED && !isUpgraded && hasZones;

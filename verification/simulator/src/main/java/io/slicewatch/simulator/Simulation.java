@@ -13,6 +13,7 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.SimulatedSubscriber;
+import io.slicewatch.simulator.faults.Backlog;
 import io.slicewatch.simulator.faults.Dismissals;
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.faults.FaultStep;
@@ -101,6 +102,7 @@ public final class Simulation {
   private final SameVerdictEverywhere sameVerdicts;
   private final ClockLimits limits;
   private final @Nullable BacktestJudge backtests;
+  private final @Nullable Backlog backlog;
   private Duration greatestLag = Duration.ZERO;
   private @Nullable List<FaultStep> savedSteps;
   private long fingerprint;
@@ -123,7 +125,9 @@ public final class Simulation {
     this.features = SeedFeatures.of(recipe.seed());
     Set<Fault> faults = features.among(recipe.faults());
     int overloadOneIn = Math.min(OVERLOAD_ONE_IN, faults.size());
-    this.overloads = faults.contains(Fault.OVERLOAD) && random.nextInt(overloadOneIn) == 0;
+    boolean fallsBehind = SeedFeatures.fallsBehind(recipe.seed());
+    this.overloads =
+        !fallsBehind && faults.contains(Fault.OVERLOAD) && random.nextInt(overloadOneIn) == 0;
     this.restores = faults.contains(Fault.RESTORE) && random.nextInt(RESTORE_ONE_IN) == 0;
     this.tenants =
         Stream.of(Tenant.Fate.values())
@@ -155,6 +159,7 @@ public final class Simulation {
     }
     this.backtests = features.keepsEvents() ? new BacktestJudge(cluster, operator, limits) : null;
     this.recovery = new RecoveryCheck(cluster, operator);
+    this.backlog = fallsBehind ? new Backlog(cluster, this.history) : null;
     Stream.<Network.Observer>of(
             new SyncedOnTwoDisks(cluster, nemesis::hasBadDisk),
             unlessDoomed(new DecisionsStand()),
@@ -195,7 +200,7 @@ public final class Simulation {
     return subscriber;
   }
 
-  /** How far behind the cluster fell in this run's overload, if it had one. */
+  /** How far behind the cluster fell in this run's overload or backlog, if it had one. */
   public Duration greatestLag() {
     return greatestLag;
   }
@@ -243,6 +248,11 @@ public final class Simulation {
     if (overloads) {
       greatestLag = new Overload(world, tenants, subscriber, limits, history).run();
     }
+    if (backlog != null) {
+      backlog.buildUp();
+      greatestLag = Overload.lag(world, tenants, subscriber);
+      history.accept("the shards are %s behind".formatted(greatestLag));
+    }
     world.runFor(Duration.ofMillis(random.nextInt(2_000)));
     if (restores) {
       restore();
@@ -258,6 +268,9 @@ public final class Simulation {
     world.runFor(Duration.ofSeconds(random.nextInt(8) == 0 ? 45 : random.nextInt(5, 20)));
     history.accept("the faults stop");
     nemesis.stop();
+    if (backlog != null) {
+      backlog.ease();
+    }
   }
 
   /** The other faults then strike while the cluster recovers from it. */
@@ -293,7 +306,12 @@ public final class Simulation {
     clients.forEach(Client::close);
     history.accept("the sources close");
     await(Invariant.PROGRESS, () -> lacking(clients, Client::isFinished, " has events unaccepted"));
-    await(Invariant.PROGRESS, () -> recovery.shortfalls(untilNs + 1));
+    await(
+        backlog == null ? Invariant.PROGRESS : Invariant.BEING_BEHIND_COSTS_ONLY_TIME,
+        () -> recovery.shortfalls(untilNs + 1));
+    if (backlog != null) {
+      backlog.end(subscriber.verdicts());
+    }
     world.runFor(DELIVERY_WITHIN);
     awaitDismissals(untilNs - closedNs);
     history.accept("all is judged up to " + untilNs);

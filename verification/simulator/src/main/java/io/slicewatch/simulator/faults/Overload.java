@@ -95,7 +95,7 @@ public final class Overload {
     long deadlineNs = world.elapsedNs() + limit.toNanos();
     for (int calmLooks = 0; calmLooks < CAUGHT_UP.toSeconds(); ) {
       world.runFor(Duration.ofSeconds(1));
-      Duration lag = tenants.stream().map(this::lag).max(Duration::compareTo).orElseThrow();
+      Duration lag = lag(world, tenants, subscriber);
       greatest = lag.compareTo(greatest) > 0 ? lag : greatest;
       calmLooks = lag.compareTo(CAUGHT_UP) <= 0 ? calmLooks + 1 : 0;
       if (world.elapsedNs() >= deadlineNs) {
@@ -107,8 +107,17 @@ public final class Overload {
     return greatest;
   }
 
+  /** How far the slowest tenant's verdicts are behind. */
+  public static Duration lag(
+      SimulatedWorld world, List<Tenant> tenants, SimulatedSubscriber subscriber) {
+    return tenants.stream()
+        .map(tenant -> lag(world, tenant, subscriber))
+        .max(Duration::compareTo)
+        .orElseThrow();
+  }
+
   /** The age of the tenant's event whose witness verdict came last. */
-  private Duration lag(Tenant tenant) {
+  private static Duration lag(SimulatedWorld world, Tenant tenant, SimulatedSubscriber subscriber) {
     for (SimulatedSubscriber.Delivery delivery : subscriber.deliveries().reversed()) {
       Verdict verdict = delivery.verdict();
       String serial = verdict.binding().get(TenantRules.SERIAL);

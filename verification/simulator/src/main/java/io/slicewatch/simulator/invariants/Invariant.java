@@ -20,6 +20,8 @@ public enum Invariant {
   BOUNDED,
   /** During an overload and the recovery from it, an event takes little more work than on time. */
   BEING_BEHIND_MAKES_NO_WORK,
+  /** A backlog suspends no rule and makes no gap, and it is worked off with no operator. */
+  BEING_BEHIND_COSTS_ONLY_TIME,
   /** After an overload, the cluster catches up under its usual load. */
   RECOVERS_FROM_OVERLOAD,
   /** No event is applied twice, and none is lost unless a fault of its source excuses that. */

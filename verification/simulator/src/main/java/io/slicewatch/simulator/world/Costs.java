@@ -33,6 +33,8 @@ public final class Costs {
 
   private final Map<Address, Long> workByActor = new HashMap<>();
   private final Map<Integer, Long> sentByHost = new HashMap<>();
+  private final Map<Address, Long> inputByCopy = new HashMap<>();
+  private long inputNsPerByte;
   private boolean counting;
   private long cpuNsPerUnit;
   private long networkNsPerByte;
@@ -54,9 +56,32 @@ public final class Costs {
         networkBusyNs / sentByHost.values().stream().max(Long::compare).orElseThrow();
   }
 
+  /** Counts the input of shards from zero. See {@link SlowInput}. */
+  public void startCountingInput() {
+    inputByCopy.clear();
+  }
+
+  /** What the busiest copy has had since then, and at least 1. */
+  public long mostInputBytes() {
+    return inputByCopy.values().stream().reduce(1L, Math::max);
+  }
+
+  public void setPriceOfInput(long nsPerByte) {
+    inputNsPerByte = nsPerByte;
+  }
+
+  long inputNsPerByte() {
+    return inputNsPerByte;
+  }
+
+  void countInput(Address copy, long bytes) {
+    inputByCopy.merge(copy, bytes, Long::sum);
+  }
+
   /** Makes everything free again. */
   public void stop() {
     counting = false;
+    inputNsPerByte = 0;
   }
 
   /** The work of all actors since the count began. */
@@ -87,7 +112,7 @@ public final class Costs {
     return bytes * networkNsPerByte;
   }
 
-  private static long dataBytes(@Nullable Object value) {
+  static long dataBytes(@Nullable Object value) {
     return switch (value) {
       case byte[] bytes -> bytes.length;
       case Collection<?> items -> items.stream().mapToLong(Costs::dataBytes).sum();

@@ -30,6 +30,7 @@ final class FakeContext implements Context {
   private final Function<Context, Actor> factory;
   private final Disk disk;
   private final Map<Integer, ClientListener> listeners = new TreeMap<>();
+  private final SlowInput slowInput;
   private @Nullable Actor actor;
   private boolean ended;
 
@@ -52,6 +53,7 @@ final class FakeContext implements Context {
     this.random = random;
     this.factory = factory;
     this.disk = host.disk().viewFor(callback -> schedule(0, callback));
+    this.slowInput = new SlowInput(this, host, world.costs());
   }
 
   @Override
@@ -71,7 +73,11 @@ final class FakeContext implements Context {
   void deliver(Address from, Message message) {
     start();
     Actor receiver = Objects.requireNonNull(actor);
-    takeTurn(world.costs().bytesOf(message), () -> receiver.receive(from, message));
+    Runnable handOver =
+        () -> takeTurn(world.costs().bytesOf(message), () -> receiver.receive(from, message));
+    if (self.kind() != Address.Kind.SHARD || !slowInput.holds(message, handOver)) {
+      handOver.run();
+    }
   }
 
   /** Runs a task once the actor is free, and keeps it busy for the bytes that the task brings. */
@@ -156,7 +162,7 @@ final class FakeContext implements Context {
     long beforeNs = cpuNs;
     cpuNs += turnCpuNs;
     turnCpuNs = 0;
-    return beforeNs;
+    return beforeNs + slowInput.cpuNs();
   }
 
   @Override
