@@ -153,8 +153,8 @@ compare a digest of their doubt along with that of their instances.
 
 Under a gap with unknown keys, most events cost nothing extra. Only a step that fails is reasoned about, from the last
 steps that its instance remembers. What else is kept counts in the [memory for instances](../docs/contributing/engine.md#when-instances-do-not-fit-in-memory),
-as does a checkpoint's copy of it. When that memory is full, violations, and the marks and cases of bindings that have all of their rule's keys, go to disk.
-If the rest fills it, or the disk is full too, the cluster refuses events. `gaps dismiss` or removing the rule ends that. If a node restarts before it has, dismiss again.
+as does a checkpoint's copy of it. When that memory is full, all of it but the drops' keys goes to disk.
+If the disk is full too, the cluster refuses events. `gaps dismiss` or removing the rule ends that. If a node restarts before it has, dismiss again.
 
 | Kept | For | Bytes | Until |
 |---|---|---|---|

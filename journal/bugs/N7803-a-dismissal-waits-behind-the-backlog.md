@@ -1,13 +1,18 @@
 # N7803: a dismissal that would free memory waits behind the backlog
 
-State: open
+State: partly fixed
 
 **Found by** reading. It has not been seen on real nodes.
 
 **Cause.** A dismissal has its place after all that the lanes have taken. A copy that is out of memory reads on towards it, within a reserve of an eighth of its budget and 128 MiB. If the backlog needs more, it stops, and no rule is suspended for doubt.
 A removal or a suspension does pass, since the copy then gives the rule up.
 
-Nothing was built. These were weighed:
+**Fix.** Doubt could fill the memory only because three kinds of it could not go to disk: the cases and marks of parents, totals that have missed an amount, and keys that have not been quiet. They now go there as the rest does,
+so a copy has no need of the dismissal. That deletes the exception for parents in `SpillingMap`. A parent on disk comes back before a child that is due at the same time, so the order of reviews does not depend on memory.
+
+**Cost.** While any parent's case or mark is on disk, each of that rule's events goes to the engine and not to the sieve.
+
+**Left.** With no room on the disk either, or with so many bindings that their 7 to 80 bytes each fill the memory, the dismissal still waits. The verdicts of a backlog depend on its doubt, so no way to let the dismissal pass is exact. These were weighed:
 
 | Way | Catch |
 |---|---|
@@ -17,4 +22,4 @@ Nothing was built. These were weighed:
 
 A place for each range, which the controller decides from its twins' cuts, would work, and needs a new part of the map.
 
-**Test.** `ShareOfMemoryTest.soDoesADismissal`, an expected failure.
+**Tests.** Three cases of `DoubtOnDiskTest`, which fail without the fix, and `SpillingMapTest.aParentOnDiskIsDueBeforeItsChildOfTheSameTime`. `ShareOfMemoryTest.soDoesADismissal` shows what is left, and is expected to fail.

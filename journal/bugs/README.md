@@ -725,7 +725,7 @@ read only by its author.
 | [N7018](N7018-plain-rotation-makes-gaps.md) | fixed | plain rotation made gaps, once the log agent proved its files |
 | [N7019](N7019-a-live-log-is-judged-by-its-name.md) | fixed | a live log was taken for a rotated one, or for another's successor, by its name |
 | [N7020](N7020-a-numbered-log-is-taken-for-a-copy.md) | open | a numbered log that starts beside a busy one is taken for its copy |
-| [N7021](N7021-a-full-disk-freezes-a-stated-delay.md) | open | a full disk freezes a stated delay, and the cluster does not recover |
+| [N7021](N7021-a-full-disk-freezes-a-stated-delay.md) | fixed | a full disk freezes a stated delay, and the cluster does not recover |
 | [N7100](N7100-losses-of-the-core-hide-a-slow-clock.md) | fixed | losing its core hid a slow clock from an emitter |
 | [N7101](N7101-a-node-that-is-behind-keeps-no-events.md) | fixed | a node that was behind said that the cluster keeps no events |
 | [N7102](N7102-tests-that-counted-on-a-quick-machine.md) | partly fixed | tests on real processes counted on a quick machine |
@@ -774,8 +774,9 @@ read only by its author.
 | [N7800](N7800-a-trailing-rule-fills-the-memory.md) | fixed | a rule that trailed another filled the memory, and was suspended |
 | [N7801](N7801-a-flipped-bit-in-each-twin.md) | fixed | one flipped bit in a tile of each twin lost the whole range |
 | [N7802](N7802-two-rules-fill-the-memory.md) | fixed | two rules that filled the memory together stopped intake for good |
-| [N7803](N7803-a-dismissal-waits-behind-the-backlog.md) | open | a dismissal that would free memory waits behind the backlog |
+| [N7803](N7803-a-dismissal-waits-behind-the-backlog.md) | partly fixed | a dismissal that would free memory waits behind the backlog |
 | [N7804](N7804-the-heaps-bounds-do-not-add-up.md) | open | the bounds on a node's queues add up to more than its heap |
+| [N8250](N8250-a-stated-wait-counts-twice.md) | fixed | a stated wait behind a slow answer counted twice, and made a gap |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
 | [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
 | [N5002](N5002-stated-delay-is-called-a-trouble.md) | fixed | a delay that a sender had stated was called a trouble |

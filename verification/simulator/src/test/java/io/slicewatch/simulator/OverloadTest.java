@@ -6,8 +6,10 @@ import io.slicewatch.simulator.faults.Fault;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Seeds whose only fault is a load several times the cluster's capacity. */
+/** Seeds with a load of several times the cluster's capacity. */
 class OverloadTest {
   private static final int MOST_SEEDS = 10;
 
@@ -21,6 +23,16 @@ class OverloadTest {
       fellFarBehind += simulation.greatestLag().compareTo(Duration.ofSeconds(3)) > 0 ? 1 : 0;
     }
     assertThat(fellFarBehind).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {15_000_000_004L, 15_000_000_005L, 15_000_000_006L, 15_000_000_007L})
+  void soDoesOneThatOtherFaultsStrikeWhileItIsBehind(long seed) {
+    Simulation simulation = new Simulation(new Recipe(seed, Set.of(Fault.values()), 0), _ -> {});
+    Outcome outcome = simulation.run();
+
+    assertThat(outcome.passed()).as(outcome::report).isTrue();
+    assertThat(simulation.greatestLag()).isGreaterThan(Duration.ofSeconds(3));
   }
 
   @Test
