@@ -53,7 +53,8 @@ final class Abandoned {
   }
 
   void dismiss(Predicate<Stretch> covered) {
-    dropsByBinding.forEachChosen((_, _) -> true, binding -> put(binding, Drops.without(drops(binding), covered)));
+    dropsByBinding.forEachChosen(
+        (_, _) -> true, binding -> put(binding, Drops.without(drops(binding), covered)));
     if (isEmpty()) {
       clear();
     }

@@ -66,19 +66,21 @@ final class SlowInput {
     long priceNs = costs.inputNsPerByte();
     long leftBytes = waiting.element().bytes - paidBytes;
     long bytes = priceNs == 0 ? leftBytes : Math.min(leftBytes, Math.ceilDiv(SLICE_NS, priceNs));
-    host.schedule(bytes * priceNs, () -> {
-      cpuNs += bytes * priceNs;
-      paidBytes += bytes;
-      if (context.ended()) {
-        return;
-      } else if (bytes == leftBytes) {
-        paidBytes = 0;
-        waiting.remove().handOver.run();
-      }
-      if (!waiting.isEmpty()) {
-        work();
-      }
-    });
+    host.schedule(
+        bytes * priceNs,
+        () -> {
+          cpuNs += bytes * priceNs;
+          paidBytes += bytes;
+          if (context.ended()) {
+            return;
+          } else if (bytes == leftBytes) {
+            paidBytes = 0;
+            waiting.remove().handOver.run();
+          }
+          if (!waiting.isEmpty()) {
+            work();
+          }
+        });
   }
 
   long cpuNs() {
