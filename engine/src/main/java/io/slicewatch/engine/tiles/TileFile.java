@@ -8,6 +8,7 @@ import io.slicewatch.engine.memory.DamagedTileException;
 import io.slicewatch.engine.memory.TileFiles;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -15,24 +16,27 @@ import org.jspecify.annotations.Nullable;
  * What is known of one tile's file. None of it changes, so any thread may read the file through it.
  *
  * <pre>
- * file    = the rows by hash, the rows by due time, the lists of children by parent, the lists
- *           by time (each a TimeList), footer, a TileParity of all that
+ * file    = the rows by hash, the list by due time, the lists of children by parent, the lists
+ *           by time (each a TimeList), prints, footer, a TileParity of all that
  * by hash = blocks of rows, as a TileIndex cuts them. A row's number is its place here
- * by due  = blocks of { a row's number (varint), a copy of that row }
+ * by due  = blocks of the numbers (varints) of the rows that are ever due
  * lists   = blocks of rows, whose hash is a parent's and whose value is its children's numbers,
  *           each less the one before (varints)
+ * prints  = one block: for each row, what a TileDirectory stores of its hash
  * footer  = one block: version, the kinds, the index of the rows, whether there are lists and their
  *           index, each due block's first tick and offset and the last one's end, the indexes of the
  *           lists by time, some rows as samples
  * block   = CRC32C (4), bytes. The checksum also covers the file's salt and the block's offset
  * </pre>
  *
- * Rows that are ever due are stored twice. So a key's row takes one read, and timers read their
- * rows in order, with no index in memory and no file that must be rewritten in time.
+ * Timers find their rows by the list, with no index in memory and no file that must be rewritten in
+ * time.
  */
 final class TileFile {
   static final int VERSION = 1;
   static final int CHECKSUM_BYTES = Integer.BYTES;
+
+  static final int ROWS_IN_A_DUE_BLOCK = 128;
 
   /** The kinds of the lists of children. */
   static final long[] ONE_KIND = {0};
@@ -77,7 +81,9 @@ final class TileFile {
   final TileIndex rows;
   final @Nullable TileIndex parents;
 
-  /** For each block of rows by due time, its first row's tick, and its offset. The end follows. */
+  /**
+   * For each block of the list by due time, its first row's tick, and its offset. The end follows.
+   */
   final long[] dueTicks;
 
   private final int[] dueOffsets;
@@ -104,8 +110,8 @@ final class TileFile {
       throw new NewerFormatException("a tile", version);
     }
     this.kinds = in.readAll(ByteReader::readLong).stream().mapToLong(kind -> kind).toArray();
-    this.rows = TileIndex.read(in);
-    this.parents = in.readByte() == 0 ? null : TileIndex.read(in);
+    this.rows = TileIndex.read(in, /* hasTags= */ false);
+    this.parents = in.readByte() == 0 ? null : TileIndex.read(in, /* hasTags= */ true);
     this.dueTicks = new long[in.readCount()];
     this.dueOffsets = new int[dueTicks.length + 1];
     Arrays.setAll(dueTicks, _ -> in.readVarint());
@@ -142,8 +148,31 @@ final class TileFile {
     return read(list.offsets()[block], list.offsets()[block + 1]);
   }
 
-  TileFiles.Read readDue(int block) {
-    return read(dueOffsets[block], dueOffsets[block + 1]);
+  TileFiles.Read readDue(int fromBlock, int toBlock) {
+    return read(dueOffsets[fromBlock], dueOffsets[toBlock]);
+  }
+
+  /** Returns the first block by due time that starts after a tick, or their count. */
+  int dueBlockAfter(long tick) {
+    int low = 0;
+    for (int high = dueTicks.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (dueTicks[middle] <= tick) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the block of prints, with its checksum. */
+  byte[] readPrints() {
+    int bytes = CHECKSUM_BYTES + rows.rows * TileDirectory.STORED_BYTES;
+    TileFiles.Read prints = read(label.footerAt - bytes, label.footerAt);
+    files.read(List.of(prints));
+    open(prints);
+    return prints.into();
   }
 
   /** Checks a read of one block, and returns a reader of that. */
@@ -195,52 +224,73 @@ final class TileFile {
     }
   }
 
-  /** Does the same for a block of rows by due time. */
-  void visitDue(TileFiles.Read done, TileRow row, RowSeer seer) {
-    for (ByteReader in = open(done); in.hasMore(); ) {
-      int number = in.readCount();
-      in.skip(row.read(in.array(), in.position(), kinds) - in.position());
-      seer.see(number, row);
+  /** Checks what {@link #readDue} has read, and visits the rows' numbers. */
+  void visitDue(TileFiles.Read done, int fromBlock, int toBlock, IntConsumer seer) {
+    for (int block = fromBlock; block < toBlock; block++) {
+      int at = dueOffsets[block] - dueOffsets[fromBlock];
+      int end = dueOffsets[block + 1] - dueOffsets[fromBlock];
+      check(done, at, end);
+      ByteReader in = new ByteReader(done.into(), at + CHECKSUM_BYTES, end - at - CHECKSUM_BYTES);
+      while (in.hasMore()) {
+        seer.accept(in.readCount());
+      }
     }
   }
 
-  /**
-   * Visits the rows of some blocks from one on, with one read, and returns the block after those.
-   */
-  int scanSome(TileIndex index, int fromBlock, int toBlock, RowSeer seer) {
-    int end = fromBlock + 1;
-    while (end < toBlock && index.offset(end) - index.offset(fromBlock) < STRETCH_BYTES) {
-      end++;
+  /** Visits the rows of some blocks of an index, a stretch at a time. */
+  final class Scan {
+    private final TileIndex index;
+    private final int toBlock;
+    private final TileRow row = new TileRow();
+    private int block;
+    private byte[] buffer = {};
+
+    Scan(TileIndex index, int fromBlock, int toBlock) {
+      this.index = index;
+      this.block = fromBlock;
+      this.toBlock = toBlock;
     }
-    TileFiles.Read stretch = read(index, fromBlock, end);
-    files.read(List.of(stretch));
-    TileRow row = new TileRow();
-    for (int block = fromBlock; block < end; block++) {
-      visit(stretch, index, block, row, seer);
+
+    boolean hasMore() {
+      return block < toBlock;
     }
-    return end;
+
+    /** Visits the rows of the next blocks, with one read. */
+    void seeSome(RowSeer seer) {
+      int end = block + 1;
+      while (end < toBlock && index.offset(end + 1) - index.offset(block) <= STRETCH_BYTES) {
+        end++;
+      }
+      int length = index.offset(end) - index.offset(block);
+      if (buffer.length < length + Long.BYTES) {
+        buffer = new byte[Math.max(length, end < toBlock ? STRETCH_BYTES : 0) + Long.BYTES];
+      }
+      TileFiles.Read stretch =
+          new TileFiles.Read(label.name, index.offset(block), buffer, 0, length);
+      files.read(List.of(stretch));
+      for (; block < end; block++) {
+        visit(stretch, index, block, row, seer);
+      }
+    }
   }
 
-  void scan(TileIndex index, int fromBlock, int toBlock, RowSeer seer) {
-    for (int block = fromBlock; block < toBlock; ) {
-      block = scanSome(index, block, toBlock, seer);
+  /** Visits all rows of one of the file's indexes. */
+  void scan(TileIndex index, RowSeer seer) {
+    for (Scan scan = new Scan(index, 0, index.blocks); scan.hasMore(); ) {
+      scan.seeSome(seer);
     }
   }
 
-  void scanDue(int block, RowSeer seer) {
-    TileFiles.Read read = readDue(block);
-    files.read(List.of(read));
-    visitDue(read, new TileRow(), seer);
-  }
-
-  /** Checks the blocks that a scan of the rows by hash does not read, and counts the due rows. */
+  /** Checks all the lists, and counts the due rows. */
   int checkOtherBlocks() {
     int[] due = {0};
-    for (int block = 0; block < dueTicks.length; block++) {
-      scanDue(block, (_, _) -> due[0]++);
+    if (dueTicks.length > 0) {
+      TileFiles.Read all = readDue(0, dueTicks.length);
+      files.read(List.of(all));
+      visitDue(all, 0, dueTicks.length, _ -> due[0]++);
     }
     if (parents != null) {
-      scan(parents, 0, parents.blocks, (_, _) -> {});
+      scan(parents, (_, _) -> {});
     }
     for (TimeList list : timeLists) {
       int[] offsets = list.offsets();
@@ -255,8 +305,9 @@ final class TileFile {
 
   /** Checks every block, the footer too. */
   void check() {
-    scan(rows, 0, rows.blocks, (_, _) -> {});
+    scan(rows, (_, _) -> {});
     checkOtherBlocks();
+    readPrints();
     TileFiles.Read footer = read(label.footerAt, label.size);
     files.read(List.of(footer));
     open(footer);

@@ -57,6 +57,15 @@ class StalledClusterTest extends ClusterScenario {
     assertThat(sent).doesNotContain(Request.Hello.class);
   }
 
+  @Test
+  void inAShortStallItCallsNoNodeAtAll() {
+    long before = world.network().connectionsOpened();
+    play(10);
+    resumeAndCatchUp();
+
+    assertThat(world.network().connectionsOpened()).isEqualTo(before);
+  }
+
   /** A node can tell how long only the last bytes in a socket have waited. */
   @Test
   void itQueuesFewFramesAndTheLastAsksForTheTime() {
@@ -68,11 +77,37 @@ class StalledClusterTest extends ClusterScenario {
     resumeAndCatchUp();
   }
 
+  /** The nodes' own error takes seconds to fade, and no question can be answered any better. */
+  @Test
+  void afterwardsItSeldomAsksForTheTime() {
+    play(60);
+    sent.clear();
+    resumeAndCatchUp();
+
+    assertThat(sent).filteredOn(Request.AskTime.class::equals).hasSizeLessThan(15);
+  }
+
+  /**
+   * Drift allows 0.6 s. With the error that the nodes have as they wake, it would be twice that.
+   */
+  @Test
+  void aStallOfEightMinutesMakesNoGap() {
+    shop.emit("alarm", Map.of("id", "alarm-" + alarms++));
+    run(5_000);
+    shop.emit("alarm", Map.of("id", "alarm-" + alarms++));
+    run(475_000);
+    resumeAndCatchUp();
+    run(5_000);
+
+    assertThat(subscriber.verdicts()).allMatch(Verdict::isViolation);
+  }
+
   @Test
   void itsBacklogDoesNotWaitForItsTicks() {
     play(60);
 
-    // Lanes wait 3 s for newcomers. Then come 17 rounds of credit, and a tick is half a second.
+    // Good readings of the clock take 3 s. Then come 17 rounds of credit, and a tick is half a
+    // second.
     assertThat(resumeAndCatchUp()).isLessThan(Duration.ofSeconds(9));
   }
 
