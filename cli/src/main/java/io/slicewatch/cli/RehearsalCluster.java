@@ -70,8 +70,7 @@ final class RehearsalCluster implements AutoCloseable {
     long clusterId = new SecureRandom().nextLong();
     Settings settings = Settings.defaults(clusterId).withValues(Map.of(Settings.CROWD, CROWD));
     var founding =
-        new NodeConfig.Founding(
-            settings, members, Map.of("all.rules", rules), LANES, SHARDS);
+        new NodeConfig.Founding(settings, members, Map.of("all.rules", rules), LANES, SHARDS);
     for (Member member : members) {
       Guard guard = key == null ? null : new Guard(key);
       FileDisk disk = new FileDisk(folder.resolve("node-" + member.id()), this::fail);

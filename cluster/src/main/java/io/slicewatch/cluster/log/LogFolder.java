@@ -41,7 +41,10 @@ final class LogFolder {
 
   static SegmentFiles filesOf(Disk disk, int log, long epoch) {
     return new SegmentFiles(
-        disk, "log/" + log + "/" + HexFormat.of().toHexDigits(epoch), epoch, log != LogChain.VERDICTS);
+        disk,
+        "log/" + log + "/" + HexFormat.of().toHexDigits(epoch),
+        epoch,
+        log != LogChain.VERDICTS);
   }
 
   /** Calls back once the disk has synced something. */
