@@ -134,9 +134,9 @@ final class WindowSizes {
   }
 
   /** Whether so little would be settled that the same events would be sorted many times over. */
-  boolean settlesLittle(
-      HeldView view, long afterNs, long cutNs, long horizonNs) {
-    int parts = view.holding == Holding.SKETCHED ? LEAST_SETTLED_PARTS_OF_SKETCHES : LEAST_SETTLED_PARTS;
+  boolean settlesLittle(HeldView view, long afterNs, long cutNs, long horizonNs) {
+    int parts =
+        view.holding == Holding.SKETCHED ? LEAST_SETTLED_PARTS_OF_SKETCHES : LEAST_SETTLED_PARTS;
     long settledNs = Times.plus(horizonNs, -view.bounds(horizonNs, horizonNs).lateNs());
     long lastNs = view.lookOnNs(horizonNs);
     return view.weight(afterNs, lastNs, crowdSharers) > crowdBytes / 2
