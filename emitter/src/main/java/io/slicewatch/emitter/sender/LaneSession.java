@@ -32,6 +32,9 @@ public final class LaneSession extends HandleOwner {
   /** With the longest period, a lane still hears well within the 2 s that it allows. */
   private static final long REPEATS_AFTER_NS = 450_000_000;
 
+  /** A source that waits for credit says so more often than this. */
+  private static final long STILL_WAITS_NS = 2_000_000_000;
+
   private final Sender sender;
   private final Spool spool;
   private final SourceClock clock;
@@ -78,7 +81,7 @@ public final class LaneSession extends HandleOwner {
     this.wantsToClose = ring == null;
     this.pausedUntilNs = sender.nowNs();
     this.answeredNs = sender.nowNs();
-    this.saidOutOfCreditNs = answeredNs - REPEATS_AFTER_NS;
+    this.saidOutOfCreditNs = answeredNs - STILL_WAITS_NS;
   }
 
   public SourceClock clock() {
@@ -316,10 +319,25 @@ public final class LaneSession extends HandleOwner {
       }
       return;
     }
+    boolean wasOutOfCredit = nowNs - saidOutOfCreditNs < STILL_WAITS_NS;
     sendFrames(lane, tick && !(owesFrame && lane.isBehindWithAnswers()));
     if (isAwaited() && outbox.hasUnsent() && !outbox.hasSendable()) {
       awaitReading(nowNs);
+    } else if (!tick && wasOutOfCredit && holdsUpRound(lane, nowNs)) {
+      owesFrame = true;
+      awaitReading(nowNs - RECENT_READING_NS);
     }
+  }
+
+  /**
+   * Whether it has credit left for a backlog, but needs a reading to use it or to promise more. The
+   * lane's next round would wait for that, and so must not wait for a tick too.
+   */
+  private boolean holdsUpRound(LaneConnection lane, long nowNs) {
+    return !owesFrame
+        && !lane.isCongested()
+        && !outbox.isOutOfCredit(lane.creditNs())
+        && needsReading(lane, nowNs);
   }
 
   /** A backlog's rounds of credit each take a frame, and the tick's would only repeat the last. */

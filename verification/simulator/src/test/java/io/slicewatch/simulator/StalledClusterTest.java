@@ -16,6 +16,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every node is paused while a source goes on. It must not make their return any harder. */
 class StalledClusterTest extends ClusterScenario {
@@ -61,6 +63,21 @@ class StalledClusterTest extends ClusterScenario {
   void inAShortStallItCallsNoNodeAtAll() {
     long before = world.network().connectionsOpened();
     play(10);
+    resumeAndCatchUp();
+
+    assertThat(world.network().connectionsOpened()).isEqualTo(before);
+  }
+
+  /** One of these is its primary. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void norIfOneNodeAnswersAMomentAfterTheOthers(int node) {
+    long before = world.network().connectionsOpened();
+    play(10);
+    world.network().cut(node, shop.host().id());
+    cluster.hosts().forEach(Host::resume);
+    run(1_000);
+    world.network().healAll();
     resumeAndCatchUp();
 
     assertThat(world.network().connectionsOpened()).isEqualTo(before);
