@@ -15,7 +15,8 @@ import java.util.TreeMap;
  * and not the common frontier, so the lane goes on taking events at its full rate.
  *
  * <p>After every node was down, it holds them once, for as long as a silent source is waited for.
- * Only time in which the lane could have heard a source counts. To recognise such an outage, the
+ * Only time in which the lane serves counts, and the wait does not end while sources may still
+ * queue to reach it. To recognise such an outage, the
  * log records the voters' processes. A primary whose own process is not among them waits, until one
  * of those processes turns out to have survived.
  *
@@ -37,7 +38,7 @@ final class NewSourceWait {
   /** What was left of a wait that an earlier primary began. */
   private final long inheritedNs;
 
-  /** How long the lane must have listened in this term before the wait is over. */
+  /** How long the lane must have served in this term before the wait is over. */
   private long waitNs;
 
   /** The recorded processes, while it is not known whether any has survived. */
@@ -85,6 +86,9 @@ final class NewSourceWait {
       expectedSinceNs = nowNs - expectedUntilNs < 0 ? expectedSinceNs : nowNs;
       expectedUntilNs = nowNs + AFTER_QUEUE_NS;
     }
+    if (watch.servedNs() >= waitNs && !watch.maySourcesQueue()) {
+      waitNs = 0;
+    }
     if (areAwaited()) {
       unheard.keySet().forEach(node -> context.send(PostDesk.address(node), new PostDesk.Ask()));
     }
@@ -95,9 +99,8 @@ final class NewSourceWait {
         bootIds.put(node, voter.bootId());
       }
     }
-    Note.Voters voters =
-        new Note.Voters(
-            bootIds, Math.ceilDiv(Math.max(0, waitNs - watch.listenedNs()), STEP_NS) * STEP_NS);
+    long leftNs = watch.listenedNs() < waitNs ? Math.max(1, waitNs - watch.servedNs()) : 0;
+    Note.Voters voters = new Note.Voters(bootIds, Math.ceilDiv(leftNs, STEP_NS) * STEP_NS);
     if (!voters.equals(draft.state().voters())) {
       draft.note(voters);
     }

@@ -145,6 +145,29 @@ class OutagesTest {
   }
 
   @Test
+  void thatWaitRunsWhileKnownSourcesComeBackOneByOne() {
+    List<Application> known = IntStream.range(0, 30).mapToObj(_ -> connect("capture")).toList();
+    emit(connect("hold"), "hold", 0, 1);
+    run(5);
+    cluster.hosts().forEach(Host::losePower);
+    known.forEach(source -> world.network().isolate(source.host().id()));
+    run(5);
+    cluster.hosts().forEach(cluster::boot);
+    for (Application source : known) {
+      for (Host node : cluster.hosts()) {
+        world.network().heal(source.host().id(), node.id());
+        world.network().heal(node.id(), source.host().id());
+      }
+      run(0.5);
+    }
+    run(NEWCOMER_WAIT_S - 15);
+    assertThat(subscriber.verdicts()).isEmpty();
+    run(4);
+
+    assertOnlyUnsettled(0, 1);
+  }
+
+  @Test
   void suchSourcesAreNotLateInALaneThatWasAddedMeanwhile() {
     emit(connect("hold"), "hold", 0, 9);
     run(5);
