@@ -7,6 +7,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The inbox's implementation of {@link Pass}, over the events of a {@link HeldView} in memory. */
 final class FilteredPass implements Pass {
@@ -16,7 +17,20 @@ final class FilteredPass implements Pass {
   private final SortedWindow window;
   private final Extent extent;
 
-  FilteredPass(Passes passes, TraceSink sink, HeldView view, SortedWindow window, Extent extent) {
+  /** It is null if there is memory for sorting every event that is shown. */
+  private final @Nullable PassLoan loan;
+
+  private final long rowBytes;
+
+  FilteredPass(
+      Passes passes,
+      TraceSink sink,
+      HeldView view,
+      SortedWindow window,
+      Extent extent,
+      @Nullable PassLoan loan) {
+    this.loan = loan;
+    this.rowBytes = loan == null ? 0 : view.meanEventBytes(extent.afterNs(), extent.lastNs());
     this.passes = passes;
     this.sink = sink;
     this.view = view;
@@ -43,12 +57,51 @@ final class FilteredPass implements Pass {
   }
 
   @Override
-  public void match(BatchMatcher matcher, long[] membersByEntrance) {
+  public void match(BatchMatcher matcher, Surroundings surroundings, long[] membersByEntrance) {
+    surroundings.start(view, extent, matcher, membersByEntrance);
     matcher.start(membersByEntrance);
-    for (Batch batch : batches()) {
-      matcher.add(batch, batch.firstAfter(extent.afterNs()), batch.firstAfter(endNs(batch)));
+    for (Batch batch : view.batches(extent.cutNs(), extent.stopNs())) {
+      matcher.add(batch, batch.firstAfter(extent.cutNs()), batch.firstAfter(extent.stopNs()));
     }
-    matcher.flush();
+    surroundings.show(matcher);
+    surroundings.describeTo(matcher.matches);
+  }
+
+  @Override
+  public boolean hasRoom(BitSet rules, long decoded, long given) {
+    return loan == null
+        || loan.cover(
+            rules,
+            decoded * (Holding.DECODED.eventBytes + rowBytes) + given * Holding.SORTED.eventBytes);
+  }
+
+  @Override
+  public long events() {
+    return view.events(extent.afterNs(), extent.lastNs());
+  }
+
+  @Override
+  public int mostErrorNs() {
+    int mostNs = 0;
+    for (Batch batch : batches()) {
+      mostNs = Math.max(mostNs, Math.max(batch.mostEarlyNs, batch.mostLateNs));
+    }
+    return mostNs;
+  }
+
+  @Override
+  public Pass stoppingAt(long stopNs) {
+    Extent shorter =
+        new Extent(
+            extent.afterNs(),
+            extent.cutNs(),
+            stopNs,
+            extent.horizonNs(),
+            extent.lastNs(),
+            extent.isExact());
+    return stopNs == extent.stopNs()
+        ? this
+        : new FilteredPass(passes, sink, view, window, shorter, loan);
   }
 
   @Override
