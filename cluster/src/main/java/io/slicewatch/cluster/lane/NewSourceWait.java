@@ -16,9 +16,9 @@ import java.util.TreeMap;
  *
  * <p>After every node was down, it holds them once, for as long as a silent source is waited for.
  * Only time in which the lane serves counts, and the wait does not end while sources may still
- * queue to reach it. To recognise such an outage, the
- * log records the voters' processes. A primary whose own process is not among them waits, until one
- * of those processes turns out to have survived.
+ * queue to reach it. To recognise such an outage, the log records the voters' processes. A primary
+ * whose own process is not among them waits, until one of those processes turns out to have
+ * survived.
  *
  * <p>It also holds them while clients are stuck in the node's queue for TLS handshakes, and again
  * no longer than a silent source is waited for.
