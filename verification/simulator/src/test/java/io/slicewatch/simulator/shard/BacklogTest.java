@@ -186,24 +186,27 @@ class BacklogTest {
     int slow = nodeWithOnlyShards().id();
     Map<Integer, Long> reachedNsByNode = new HashMap<>();
     ShardCopy twin = rig.copies().stream().filter(copy -> copy.node() == slow).findAny().get();
-    List<Duration> leadersLags = new ArrayList<>();
+    Map<Long, Long> leadersLagNsByTransfer = new HashMap<>();
     rig.world
         .network()
-        .setFilter((from, to, sent) -> {
+        .addObserver((from, to, sent) -> {
           if (sent instanceof Standing standing && to.id() == twin.id()) {
             reachedNsByNode.put(from.node(), standing.reachedNs());
           } else if (sent instanceof StatePage page && page.last() && to.id() == twin.id()) {
             long reachedNs = requireNonNull(reachedNsByNode.get(from.node()));
-            leadersLags.add(Duration.ofNanos(rig.world.trueTimeNs() - reachedNs));
+            leadersLagNsByTransfer.put(page.transfer(), rig.world.trueTimeNs() - reachedNs);
           }
-          return to.node() == slow && sent instanceof Delivery;
         });
+    rig.world.network().setFilter((_, to, sent) -> to.node() == slow && sent instanceof Delivery);
     play(RATE, 60);
     resumeShards();
     play(RATE, 60);
 
     assertEveryVerdictRight();
-    assertThat(leadersLags).hasSize(1).allMatch(lag -> lag.toSeconds() > 60);
+    assertThat(leadersLagNsByTransfer.values())
+        .as("one while the leader was late, and one once it was prompt")
+        .map(lagNs -> lagNs > Duration.ofSeconds(60).toNanos())
+        .containsExactlyInAnyOrder(true, false);
   }
 
   @Test
