@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +23,12 @@ final class Lead {
 
   /** Copies that are closer than this are level. What is heard is always a little old. */
   private static final long LEVEL_NS = TimeUnit.MILLISECONDS.toNanos(700);
+
+  /**
+   * A backlog comes in blocks, and the twin that gets one first is then far ahead. Within this the
+   * choice of {@link FirstCopies} stands while both get on, or the leaders would fall on the nodes at random.
+   */
+  private static final long LEVEL_IN_BACKLOG_NS = TimeUnit.SECONDS.toNanos(5);
 
   /** A copy that trails by more is spare no longer, since a failover would wait for all of that. */
   static final long MOST_TRAIL_NS = TimeUnit.MINUTES.toNanos(3);
@@ -76,7 +83,7 @@ final class Lead {
 
   /** How far the copy that leads this one has got. */
   OptionalLong leaderNs(long reachedNs, long nowNs) {
-    return furthestNs(advancing(nowNs).stream(), reachedNs);
+    return furthestNs(advancing(nowNs).stream(), reachedNs, _ -> LEVEL_NS);
   }
 
   /**
@@ -88,7 +95,8 @@ final class Lead {
         others.values().stream()
             .filter(other -> other.relation.live && nowNs - other.heardNs < ANSWERS_NS)
             .filter(other -> other.reachedNs - reachedNs < MOST_TRAIL_NS),
-        reachedNs);
+        reachedNs,
+        other -> nowNs - other.advancedNs < ANSWERS_NS ? LEVEL_IN_BACKLOG_NS : LEVEL_NS);
   }
 
   /** Whether a live twin was, when it was last heard, so far behind as to be spare no longer. */
@@ -106,10 +114,10 @@ final class Lead {
         .orElse(Long.MIN_VALUE);
   }
 
-  private static OptionalLong furthestNs(Stream<Other> some, long reachedNs) {
+  private static OptionalLong furthestNs(Stream<Other> some, long reachedNs, ToLongFunction<Other> levelNs) {
     return some.filter(other -> other.relation.covers)
         .filter(
-            other -> other.reachedNs - reachedNs > (other.relation.winsTies ? -LEVEL_NS : LEVEL_NS))
+            other -> other.reachedNs - reachedNs > (other.relation.winsTies ? -1 : 1) * levelNs.applyAsLong(other))
         .mapToLong(Other::reachedNs)
         .max();
   }

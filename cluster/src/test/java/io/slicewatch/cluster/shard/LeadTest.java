@@ -76,6 +76,17 @@ class LeadTest {
   }
 
   @Test
+  void aBlocksLeadChangesWhoPausesOnlyIfTheChosenTwinStandsStill() {
+    hear(57_500, false, 0);
+    assertThat(lead.liveLeaderNs(CLOCK - 60_000 * MS, 1)).isEmpty();
+
+    hear(57_000, true, 0);
+    assertThat(lead.liveLeaderNs(CLOCK - 54_500 * MS, 1)).isPresent();
+    hear(57_000, true, 2000);
+    assertThat(lead.liveLeaderNs(CLOCK - 54_500 * MS, 2000 * MS)).isEmpty();
+  }
+
+  @Test
   void aNewCopyHasCaughtUpOnceItIsLevelWithItsTwinHoweverLateBothAre() {
     lead.hear(8, new Standing(0, true), new Lead.Relation(true, false, false), 0);
     assertThat(lead.isLevel(0, 0)).as("level with another new copy").isFalse();
