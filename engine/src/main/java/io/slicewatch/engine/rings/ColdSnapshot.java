@@ -144,6 +144,7 @@ public final class ColdSnapshot implements AutoCloseable {
       out.writeByte(ROWS);
       return tile.writeRows(out, row -> filter.overlaps(positionsOf(row)));
     } else if (sendsFiles && tile.hasMoreBytes()) {
+      items.stream().limit(2).forEach(item -> item.tile.prepareBytes());
       out.writeByte(BYTES);
       tile.writeBytes(out);
       return true;

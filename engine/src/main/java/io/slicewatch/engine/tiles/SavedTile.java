@@ -1,5 +1,7 @@
 package io.slicewatch.engine.tiles;
 
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Bytes;
@@ -10,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tile as it was at one moment, for a snapshot or a long read. It keeps the file until it is
@@ -34,6 +37,7 @@ public final class SavedTile implements AutoCloseable {
   private final int goneRows;
   private final TileFile.Scan scan;
   private int sentBytes;
+  private @Nullable TileCheck check;
 
   /** The tile must have hashes in a range, outside which its rows need not be seen. */
   SavedTile(Tile tile, PositionRange hashes) {
@@ -106,12 +110,18 @@ public final class SavedTile implements AutoCloseable {
     return sentBytes < tile.file.label.fileBytes();
   }
 
+  /**
+   * Has another thread check the file, which is soon to be sent. Only this copy can mend its own
+   * tile, so the receiver must not be the first to find out.
+   */
+  public void prepareBytes() {
+    check = check != null ? check : new TileCheck(tile);
+  }
+
   /** Writes the next piece of the file. */
   public void writeBytes(ByteWriter out) {
-    if (sentBytes == 0) {
-      // Only this copy can mend its own tile, so the receiver must not be the first to find out.
-      tile.file.check();
-    }
+    prepareBytes();
+    requireNonNull(check).finish();
     byte[] piece = new byte[Math.min(PIECE_BYTES, tile.file.label.fileBytes() - sentBytes)];
     files.read(List.of(new TileFiles.Read(name(), sentBytes, piece)));
     sentBytes += piece.length;
@@ -171,6 +181,9 @@ public final class SavedTile implements AutoCloseable {
 
   @Override
   public void close() {
+    if (check != null) {
+      check.close();
+    }
     tile.release();
   }
 }

@@ -8,7 +8,6 @@ import io.slicewatch.engine.memory.DamagedTileException;
 import io.slicewatch.engine.memory.TableFullException;
 import io.slicewatch.engine.memory.TileFiles;
 import io.slicewatch.engine.tiles.TileReader.Naming;
-import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -68,8 +67,7 @@ public final class TileSet implements AutoCloseable {
   private final BitSet usedSlots = new BitSet();
   private @Nullable Tile[] bySlot = {};
   private @Nullable TileFold fold;
-  private @Nullable TileJob<Boolean> scrub;
-  private @Nullable Tile scrubbed;
+  private @Nullable TileCheck scrub;
   private int scrubHand;
   private int callsToWait;
 
@@ -524,31 +522,15 @@ public final class TileSet implements AutoCloseable {
   public void scrubNext() {
     if (scrub == null && !tiles.isEmpty()) {
       scrubHand = (scrubHand + 1) % tiles.size();
-      Tile tile = tiles.get(scrubHand).retain();
-      scrubbed = tile;
-      scrub =
-          new TileJob<>(() -> {
-            try {
-              tile.file.check();
-              return true;
-            } finally {
-              Reference.reachabilityFence(tile);
-            }
-          });
-      files.inBackground(scrub);
+      scrub = new TileCheck(tiles.get(scrubHand));
     }
   }
 
   private void endScrub() {
-    if (scrub != null && scrubbed != null) {
-      if (scrub.cancel()) {
-        scrubbed.release();
-      } else {
-        scrubbed.abandon();
-      }
+    if (scrub != null) {
+      scrub.close();
     }
     scrub = null;
-    scrubbed = null;
   }
 
   /**

@@ -12,7 +12,7 @@ import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.rows.Engine;
 import org.junit.jupiter.api.Test;
 
-/** What a cut costs. {@code TiersAreInvisibleTest} checks what its pieces hold. */
+/** What a cut or a move costs. {@code TiersAreInvisibleTest} checks what arrives. */
 class ColdSnapshotTest {
   private static final String RULES =
       "rule kept per hold { state start { on hold -> open } state open { after 7d -> done }}";
@@ -27,12 +27,7 @@ class ColdSnapshotTest {
       piece.useRings();
       holds.engine.limitMemory(new MemoryBudget(8 << 20), files.newFolder());
       piece.limitMemory(new MemoryBudget(8 << 20), piecesFiles.newFolder());
-      for (int hold = 0; hold < 600_000; hold++) {
-        holds.step("hold", 0, hold);
-        if (hold % 2500 == 0) {
-          holds.advance(250_000_000);
-        }
-      }
+      fill(holds);
       long tileBytes = holds.engine.tileBytes();
       files.bytesRead = 0;
 
@@ -49,6 +44,34 @@ class ColdSnapshotTest {
       assertThat(files.bytesRead).isLessThan(tileBytes / 4);
       assertThat(sentBytes).isLessThan(tileBytes / 3);
       assertThat(piecesFiles.bytesWritten).isEqualTo(piece.tileBytes()).isLessThan(tileBytes / 3);
+    }
+  }
+
+  @Test
+  void aMoveChecksTilesOffTheEnginesThread() {
+    HeapTileFiles files = new HeapTileFiles();
+    try (HoldRings holds = new HoldRings(RULES, true)) {
+      holds.engine.limitMemory(new MemoryBudget(8 << 20), files.newFolder());
+      fill(holds);
+      files.holdsJobs = true;
+
+      long ownReadBytes = 0;
+      try (Snapshot snapshot = holds.engine.snapshot(PositionRange.ALL, TileCarriage.FILES)) {
+        for (files.bytesRead = 0; snapshot.nextChunk() != null; files.bytesRead = 0) {
+          ownReadBytes += files.bytesRead;
+          files.runJobs();
+        }
+      }
+      assertThat(ownReadBytes).isLessThan(holds.engine.tileBytes() * 11 / 10);
+    }
+  }
+
+  private static void fill(HoldRings holds) {
+    for (int hold = 0; hold < 600_000; hold++) {
+      holds.step("hold", 0, hold);
+      if (hold % 2500 == 0) {
+        holds.advance(250_000_000);
+      }
     }
   }
 }
