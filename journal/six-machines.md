@@ -99,3 +99,8 @@ So the machines now just keep up, where they had fallen 21 s behind in 30 s. Wha
 The parts had not reported 35 s later, so this run is **unchecked** too. The target of 2 s is missed.
 
 [Two later runs](where-the-time-goes-on-machines.md) missed it too.
+
+## Again: with the catch-up's fixes
+
+Since the last run, sources that are held back wait for credit, twins pause, and a catch-up cuts no range. The question is what six machines do now, from cold, and why: which node is called slow, which lanes and ranges move,
+and which packets the load adds to those of idle sources. One machine cannot tell. It has no tunnel, no jitter between hosts, and too few cores for six nodes and their load.

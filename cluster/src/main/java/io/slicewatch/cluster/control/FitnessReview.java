@@ -20,7 +20,8 @@ import java.util.stream.Stream;
  *
  * <p>If several nodes have lately been slow, the cause is a load or a network that they share. To
  * move logs among them would only add to it, so then no more are called slow. Nor is a node that
- * has just inherited a lane from a slow one: that lane's load may be what made both slow.
+ * has just inherited a lane from a slow one: that lane's load may be what made both slow. And the
+ * more sources a node has, the more it must have delayed alerts before they are made to move.
  */
 final class FitnessReview {
   private static final long FRESH_NS = Duration.ofSeconds(5).toNanos();
@@ -29,6 +30,11 @@ final class FitnessReview {
   private static final long LEAST_LEAD_NS = Duration.ofSeconds(15).toNanos();
   private static final long BETWEEN_HANDOVERS_NS = Duration.ofMinutes(3).toNanos();
   private static final int MEMBERS_A_FURTHER_SLOW_NODE = 20;
+
+  /** Tells whether a node has cost as much as it would to take its logs away. */
+  interface Eviction {
+    boolean pays(ClusterMap map, Member node, double secondsSuspected);
+  }
 
   private record Complaint(int by, long atNs, boolean isOfLoss) {}
 
@@ -40,12 +46,15 @@ final class FitnessReview {
   private final Map<Integer, Long> inheritedNs = new HashMap<>();
 
   private final Map<Integer, Boolean> stopping = new HashMap<>();
+  private final Map<Integer, Long> suspectedSinceNs = new HashMap<>();
+  private final Eviction eviction;
   private final long startNs;
   private final int leader;
   private final long leastLeadNs;
 
   /** Starts a review for a leader that has just taken over this map. */
-  FitnessReview(ClusterMap map, int leader, long nowNs) {
+  FitnessReview(ClusterMap map, int leader, long nowNs, Eviction eviction) {
+    this.eviction = eviction;
     this.startNs = nowNs;
     this.leader = leader;
     boolean followsASlowVoter =
@@ -86,7 +95,10 @@ final class FitnessReview {
       if (found != Fitness.FIT && !LogPlacement.canDoWithout(map.members(), List.of(member.id()))) {
         found = Fitness.FIT;
       }
-      if (found != member.fitness() && (found != Fitness.SLOW || standsOut(member, map))) {
+      if (found != Fitness.SLOW) {
+        suspectedSinceNs.remove(member.id());
+      }
+      if (found != member.fitness() && (found != Fitness.SLOW || isToBlame(member, map, nowNs))) {
         map = map.with(member.withFitness(found));
         if (found == Fitness.SLOW) {
           lastSlowNs.put(member.id(), nowNs);
@@ -145,10 +157,12 @@ final class FitnessReview {
     return isCredible && (admittedNs.containsKey(node) || isMutual) ? Fitness.SLOW : Fitness.FIT;
   }
 
-  private boolean standsOut(Member member, ClusterMap map) {
+  private boolean isToBlame(Member member, ClusterMap map, long nowNs) {
+    long sinceNs = suspectedSinceNs.computeIfAbsent(member.id(), _ -> nowNs);
     long others = lastSlowNs.keySet().stream().filter(node -> node != member.id()).count();
     return !inheritedNs.containsKey(member.id())
-        && others <= map.members().size() / MEMBERS_A_FURTHER_SLOW_NODE;
+        && others <= map.members().size() / MEMBERS_A_FURTHER_SLOW_NODE
+        && eviction.pays(map, member, (double) (nowNs - sinceNs) / 1e9);
   }
 
   private boolean isComplainedOf(int node, long nowNs) {

@@ -27,7 +27,7 @@ final class LoadReports {
   }
 
   /** Call this once in each period. */
-  void report(ClusterMap map, int connections) {
+  void report(ClusterMap map, int connections, long nowNs) {
     double rate = (double) (committed.accepted() - reportedEvents) / (PERIOD_NS / 1e9);
     double cores = shedder.measure(PERIOD_NS);
     CoreUse use = context.coreUse();
@@ -35,7 +35,7 @@ final class LoadReports {
     shedder.planForZones(map, context.self().node(), context.random());
     context.send(
         Address.agent(context.self().node()),
-        new LaneLoad(lane, cores, rate, connections, use.kernel()));
+        new LaneLoad(lane, cores, rate, connections, use.kernel(), nowNs - committed.frontier().leastNs()));
     reportedEvents = committed.accepted();
   }
 }

@@ -91,8 +91,12 @@ public record ShardLoad(
     return isBacklogged() && cores < 0.75 * backlogShare;
   }
 
-  /** Whether it is short of CPU, and not gaining. */
+  /** Whether it had a backlog, and was not gaining on it. */
+  public boolean isStuck() {
+    return isBacklogged() && speed < 1.05;
+  }
+
   public boolean isStarved() {
-    return isShortOfCpu() && speed < 1.05;
+    return isShortOfCpu() && isStuck();
   }
 }

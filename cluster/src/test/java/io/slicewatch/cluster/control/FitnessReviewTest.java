@@ -24,7 +24,7 @@ class FitnessReviewTest {
       map = map.with(member.withFitness(node < slowVoters ? Fitness.SLOW : Fitness.FIT));
     }
     map = map.withSeats(Voters.choose(map.members(), List.of(0)));
-    FitnessReview review = new FitnessReview(map, 0, 0);
+    FitnessReview review = new FitnessReview(map, 0, 0, (_, _, _) -> true);
 
     assertThat(review.giveWay(map, TimeUnit.SECONDS.toNanos(seconds - 1)).voters()).startsWith(0);
     assertThat(review.giveWay(map, TimeUnit.SECONDS.toNanos(seconds)).voters())
@@ -39,7 +39,7 @@ class FitnessReviewTest {
     }
     map = map.with(LogChain.create(LogChain.VERDICTS, 0, List.of(20, 21)));
     map = map.with(LogChain.create(0, 0, List.of(10, 11)));
-    FitnessReview review = new FitnessReview(map, 0, 0);
+    FitnessReview review = new FitnessReview(map, 0, 0, (_, _, _) -> true);
 
     for (int node : List.of(10, 11, 12)) {
       long nowNs = TimeUnit.SECONDS.toNanos(node);

@@ -71,6 +71,15 @@ final class Pingers implements AutoCloseable {
     return new Application(cluster, name, schemas, 1 << 16, 0, null, 1_000, seeds);
   }
 
+  /** Connects further sources, which send only their promises. */
+  void addIdleSources(int count) {
+    List<Application> idle =
+        IntStream.range(0, count).mapToObj(i -> start("idle-" + i, cluster.endpoints())).toList();
+    pingUntil(() -> idle.stream().allMatch(Application::isWatched), 20);
+    ping(12);
+    var _ = takeWorstAlert();
+  }
+
   /** Starts a source, which knows one node's address, and pings once before it has connected. */
   Application pingFromANewSource(int seed) {
     Application newborn = start("newborn-" + pings, List.of(cluster.endpoints().get(seed)));

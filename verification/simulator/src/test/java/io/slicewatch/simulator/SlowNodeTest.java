@@ -15,6 +15,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node that runs, but loses packets or keeps stalling, is the one that loses its logs. */
 class SlowNodeTest {
+  /** Their handshakes would take a node of one core five seconds. */
+  private static final int MANY_SOURCES = 1_200;
+
   @ParameterizedTest
   @CsvSource({"3, 0, 20, 9", "5, 0, 20, 6", "5, 1, 20, 6", "5, 0, 5, 15"})
   void aNodeThatLosesPacketsIsEvictedNamedAndLaterForgiven(
@@ -63,15 +66,51 @@ class SlowNodeTest {
   void aPrimaryThatKeepsStallingIsEvicted() {
     try (Pingers rig = new Pingers(5, 2, 0)) {
       Host primary = rig.world.host(rig.primaries().getFirst());
-      for (long atMs = 0; atMs < 8000; atMs += 550) {
-        rig.world.schedule(Duration.ofMillis(atMs).toNanos(), primary::pause);
-        rig.world.schedule(Duration.ofMillis(atMs + 450).toNanos(), primary::resume);
-      }
+      stall(rig, primary.id(), 8);
       rig.pingUntil(() -> !rig.writesToALog(primary.id()), 6);
 
       assertThat(slowNodes(rig)).containsExactly(primary.id());
       rig.ping(8);
       rig.assertEveryPingIsOneViolation();
+    }
+  }
+
+  /** A host that withholds CPU, or a few long collections. Moving its sources would cost more. */
+  @Test
+  void aPrimaryWithManySourcesThatStallsForAFewSecondsKeepsItsLogs() {
+    try (Pingers rig = new Pingers(5, 1, 0)) {
+      rig.addIdleSources(MANY_SOURCES);
+      long epoch = rig.lane(0).open().epoch();
+      rig.cluster.onNewMap(_ -> assertThat(slowNodes(rig)).isEmpty());
+      stall(rig, rig.primaries().getFirst(), 5);
+
+      rig.ping(15);
+
+      assertThat(rig.lane(0).open().epoch()).isEqualTo(epoch);
+      assertThat(rig.takeWorstAlert()).isLessThan(Duration.ofSeconds(2));
+      rig.assertEveryPingIsOneViolation();
+    }
+  }
+
+  @Test
+  void oneThatGoesOnStallingLosesThem() {
+    try (Pingers rig = new Pingers(5, 1, 0)) {
+      rig.addIdleSources(MANY_SOURCES);
+      int primary = rig.primaries().getFirst();
+      stall(rig, primary, 25);
+
+      rig.pingUntil(() -> !rig.writesToALog(primary), 25);
+
+      assertThat(slowNodes(rig)).containsExactly(primary);
+      rig.assertEveryPingIsOneViolation();
+    }
+  }
+
+  private static void stall(Pingers rig, int node, int seconds) {
+    Host host = rig.world.host(node);
+    for (long atMs = 0; atMs < 1000L * seconds; atMs += 550) {
+      rig.world.schedule(Duration.ofMillis(atMs).toNanos(), host::pause);
+      rig.world.schedule(Duration.ofMillis(atMs + 450).toNanos(), host::resume);
     }
   }
 

@@ -53,12 +53,9 @@ public final class BackupSpreader {
     List<LogChain> movable =
         backupSpreader.lanes.stream().filter(backupSpreader::isMovable).toList();
     if (!backupSpreader.relieveOverfull(movable)) {
-      boolean isCalm =
-          plan.loads.allowance() != Loads.Allowance.NONE
-              && !plan.budget.lacksCopies()
-              && !plan.loads.late();
+      boolean isWhole = !plan.budget.lacksCopies();
       backupSpreader.spreadBackups(
-          movable.stream().filter(lane -> isCalm || backupSpreader.isOverfull(lane)).toList(),
+          movable.stream().filter(lane -> (isWhole && plan.paysToMove(lane)) || backupSpreader.isOverfull(lane)).toList(),
           fullDisks);
     }
   }

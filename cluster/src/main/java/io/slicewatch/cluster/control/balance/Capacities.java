@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -74,9 +75,10 @@ final class Capacities {
    * Moves on by a second, and tells whether some node has proved smaller than it seemed.
    *
    * @param given for each node that keeps a copy short of CPU, the cores that its work did get
+   * @param bytesOn the state of a node's copies, of which up to half would then move
    * @param isInUse whether any source is connected
    */
-  boolean advance(ClusterMap map, Map<Integer, Double> given, boolean isInUse) {
+  boolean advance(ClusterMap map, Map<Integer, Double> given, IntToDoubleFunction bytesOn, boolean isInUse) {
     second++;
     noteSlowNodes(map, isInUse);
     learnSpeeds(map);
@@ -92,7 +94,8 @@ final class Capacities {
     boolean shrunk = false;
     for (Map.Entry<Integer, Double> each : given.entrySet()) {
       int node = each.getKey();
-      if (secondsShort.merge(node, 1, Integer::sum) % SECONDS_SHORT == 0) {
+      int seconds = secondsShort.merge(node, 1, Integer::sum);
+      if (seconds % SECONDS_SHORT == 0 && seconds >= Payback.secondsToCopy(bytesOn.applyAsDouble(node) / 2)) {
         double before = shares.getOrDefault(node, 1.0);
         double seen =
             each.getValue()

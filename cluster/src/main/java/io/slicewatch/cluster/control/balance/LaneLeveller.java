@@ -86,7 +86,11 @@ public final class LaneLeveller {
       room.put(group, map.isLarge() ? roomOfNode(group, mean, meanConnections) : mean - group.load);
       spare.put(group, group.connections - meanConnections);
     }
-    double tooBusy = Math.max(map.isLarge() ? LEAST_BUSY_SHARE : LEAST_CORES, TOO_BUSY * mean);
+    // The lanes of a sixth node that came after the sources leave the others only a fifth over.
+    boolean someAreEmpty =
+        !map.isLarge() && quietestFirst.stream().anyMatch(group -> group.connections == 0);
+    double tooBusy =
+        Math.max(map.isLarge() ? LEAST_BUSY_SHARE : LEAST_CORES, (someAreEmpty ? FULL : TOO_BUSY) * mean);
     List<Order> orders = new ArrayList<>();
     for (Group giver : quietestFirst.reversed()) {
       if (giver.load < tooBusy) {

@@ -33,7 +33,7 @@ final class LaneSpreader {
 
   /** Has each node give or take at most one lane. */
   void spread() {
-    if (plan.map().isLarge() || plan.loads.calmSeconds() < CALM_SECONDS || plan.loads.late()) {
+    if (plan.map().isLarge() || plan.loads.calmSeconds() < CALM_SECONDS) {
       return;
     }
     Set<Integer> busy = new HashSet<>();
@@ -41,6 +41,7 @@ final class LaneSpreader {
     List<LogChain> fullestFirst =
         lanes.stream()
             .filter(lane -> isSettled(lane) && ledBy(lane.primary().node()) > 1)
+            .filter(plan::paysToMove)
             .sorted(Comparator.comparingInt(lane -> -ledBy(lane.primary().node())))
             .toList();
     for (LogChain lane : fullestFirst) {

@@ -47,6 +47,7 @@ public final class LoadHistory {
   private final Capacities capacities = new Capacities();
   private final MoveRateLimit rateLimit = new MoveRateLimit();
   private final CatchUpWatch catchUp = new CatchUpWatch();
+  private final Payback payback = new Payback();
   private Loads loads = Loads.NONE;
 
   public void record(ClusterMap map, ShardLoad report) {
@@ -56,6 +57,7 @@ public final class LoadHistory {
   }
 
   public void record(LaneLoad report) {
+    payback.record(report);
     lanes.merge(
         report.lane(),
         report,
@@ -66,7 +68,7 @@ public final class LoadHistory {
                 now.eventsPerSecond(),
                 // Sources take a while to come back to a lane that has just failed over.
                 Math.max(now.connections(), old.connections() * 9 / 10),
-                old.kernelShare() + NEWEST_WEIGHT * (now.kernelShare() - old.kernelShare())));
+                old.kernelShare() + NEWEST_WEIGHT * (now.kernelShare() - old.kernelShare()), now.lagNs()));
   }
 
   public void record(RouteSample sample) {
@@ -141,6 +143,7 @@ public final class LoadHistory {
         capacities.advance(
             map,
             isCatchingUp(map) ? Map.of() : givenByShortNodes(map),
+            node -> bytesOn(map, node),
             loads.isInUse(LogChain.VERDICTS));
     if (jumped) {
       rateLimit.changed();
@@ -148,7 +151,43 @@ public final class LoadHistory {
       rateLimit.adapt();
     }
     rateLimit.advance(map, demand.loads(), loads.isInUse(LogChain.VERDICTS));
+    payback.advance(
+        map, nodesThatAreStuck(map), leadingLagNs(ranges) <= LAGGING_NS && !isCatchingUp(map));
     loads = conclude(map, ranges);
+  }
+
+  /** Whether a node whose pings have been late for so many seconds should lose its logs. */
+  public boolean paysToEvict(ClusterMap map, Member node, double secondsSuspected) {
+    int connections = 0;
+    for (LogChain lane : map.lanes()) {
+      if (lane.open().holders().contains(node.id())) {
+        LaneLoad report = lanes.get(lane.id());
+        // A stall often brings a new leader, which has yet to hear what is at stake.
+        if (report == null && secondsSuspected < SECONDS_TO_MEASURE) {
+          return false;
+        }
+        connections += report == null ? 0 : report.connections();
+      }
+    }
+    return payback.paysToEvict(node, connections, secondsSuspected);
+  }
+
+  private Set<Integer> nodesThatAreStuck(ClusterMap map) {
+    Set<Integer> nodes = new HashSet<>();
+    for (ShardCopy copy : map.shards()) {
+      ShardLoad report = reports.get(copy.id());
+      if (report != null && report.lagNs() > LAGGING_NS && report.isStuck()) {
+        nodes.add(copy.node());
+      }
+    }
+    return nodes;
+  }
+
+  private double bytesOn(ClusterMap map, int node) {
+    return map.shards().stream()
+        .filter(copy -> copy.node() == node)
+        .mapToDouble(copy -> (double) loads.of(Range.positionsOf(copy)).bytes())
+        .sum();
   }
 
   public Loads loads() {
@@ -361,6 +400,7 @@ public final class LoadHistory {
         tooMuch || late,
         late,
         isCatchingUp(map) ? Loads.Allowance.CATCHING_UP : rateLimit.allowance(),
-        rateLimit.calmSeconds());
+        rateLimit.calmSeconds(),
+        payback);
   }
 }

@@ -33,7 +33,8 @@ public record Loads(
     boolean behind,
     boolean late,
     Allowance allowance,
-    int calmSeconds) {
+    int calmSeconds,
+    Payback payback) {
   public static final Loads NONE =
       new Loads(
           Map.of(),
@@ -45,7 +46,8 @@ public record Loads(
           false,
           false,
           Allowance.NONE,
-          0);
+          0,
+          new Payback());
 
   /** See {@link MoveRateLimit}. */
   public enum Allowance {
@@ -118,6 +120,6 @@ public record Loads(
   }
 
   LaneLoad ofLog(int id) {
-    return lanes.getOrDefault(id, new LaneLoad(id, 0, 0, 0, 0));
+    return lanes.getOrDefault(id, new LaneLoad(id, 0, 0, 0, 0, 0));
   }
 }

@@ -6,65 +6,115 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 
 /**
- * Spreads the logs that no source uses evenly by count. Moving one costs nothing now and a stall
- * later, so a cluster that grows before its load comes gets this right first.
+ * Places new logs, and spreads those that no source uses, evenly by count. Moving one costs nothing
+ * now and thousands of handshakes later. So they go where {@link LaneSpreader} and {@link
+ * BackupSpreader} will leave them: as many lanes on each node, with their backups on different
+ * nodes.
  */
 final class LogSpreader {
-  private static final int PRIMARY = 0;
-  private static final int BACKUP = 1;
+  /** The verdict log has no sources, so it only breaks ties. */
+  private static final double VERDICT_LOG_IN_LANES = 0.25;
+
+  /** A second backup of one node's lanes is worse than one backup more than others have. */
+  private static final int WEIGHT_OF_A_PAIR = 2;
 
   private final MovePlan plan;
-  private final int role;
-  private final Map<Integer, Integer> counts = new HashMap<>();
+  private final Map<Integer, Double> led = new HashMap<>();
+  private final Map<Integer, Double> backed = new HashMap<>();
+  private final Map<List<Integer>, Double> byPair = new HashMap<>();
 
-  private LogSpreader(MovePlan plan, int role) {
+  LogSpreader(MovePlan plan) {
     this.plan = plan;
-    this.role = role;
-    plan.map().logs().forEach(log -> counts.merge(log.candidates().get(role), 1, Integer::sum));
+    plan.map().logs().forEach(log -> count(log.id(), pairOf(log), 1));
   }
 
   static void spread(MovePlan plan) {
     if (plan.map().isLarge()) {
       new LaneNodes(plan, plan.map().lanes().size()).spread();
     } else {
-      new LogSpreader(plan, PRIMARY).spread();
-      new LogSpreader(plan, BACKUP).spread();
+      LogSpreader spreader = new LogSpreader(plan);
+      plan.map().logs().forEach(spreader::improve);
     }
   }
 
-  private void spread() {
-    for (LogChain log : plan.map().logs()) {
-      List<Integer> pair = log.candidates().subList(0, 2);
-      if (!plan.loads.isInUse(log.id()) && pair.stream().allMatch(plan::isAvailable)) {
-        Member giver = plan.member(pair.get(role));
-        int partner = pair.get(1 - role);
-        plan.nodes.stream()
-            .filter(plan::isTrusted)
-            .filter(node -> share(node, 1) < share(giver, 0))
-            .filter(node ->
-                plan.canPair(node.id(), partner) || (role == PRIMARY && node.id() == partner))
-            .min(Comparator.comparingDouble(node -> share(node, 1)))
-            .ifPresent(taker -> move(log, giver.id(), taker.id(), partner));
-      }
+  /** The pair for a new log. */
+  Optional<List<Integer>> place(int log) {
+    return best(node -> toLead(log, node), node -> plan.canPair(node.id(), MovePlan.NOBODY))
+        .flatMap(primary -> backupFor(log, primary).map(backup -> pair(primary, backup)));
+  }
+
+  private void improve(LogChain log) {
+    List<Integer> old = pairOf(log);
+    int id = log.id();
+    if (plan.loads.isInUse(id) || !old.stream().allMatch(plan::isAvailable)) {
+      return;
+    }
+    count(id, old, -1);
+    Member oldPrimary = plan.member(old.getFirst());
+    Member oldBackup = plan.member(old.getLast());
+    Member primary =
+        best(node -> toLead(id, node), node -> backupFor(id, node).isPresent())
+            .filter(node -> toLead(id, node) < toLead(id, oldPrimary))
+            .orElse(oldPrimary);
+    boolean mayStay = plan.canPair(primary.id(), oldBackup.id());
+    Member backup =
+        backupFor(id, primary)
+            .filter(node -> !mayStay || toBack(id, primary, node) < toBack(id, primary, oldBackup))
+            .orElse(oldBackup);
+    count(id, pair(primary, backup), 1);
+    if (!pair(primary, backup).equals(old)) {
+      plan.moveLog(log, primary.id(), backup.id(), "");
     }
   }
 
-  private void move(LogChain log, int giver, int taker, int partner) {
-    counts.merge(giver, -1, Integer::sum);
-    counts.merge(taker, 1, Integer::sum);
-    int primary = role == PRIMARY ? taker : partner;
-    int backup = role == BACKUP ? taker : taker == partner ? giver : partner;
-    plan.moveLog(log, primary, backup, "");
+  private Optional<Member> backupFor(int log, Member primary) {
+    return best(node -> toBack(log, primary, node), node -> plan.canPair(node.id(), primary.id()));
   }
 
-  private double share(Member node, int more) {
-    return perCore(node, counts.getOrDefault(node.id(), 0) + more);
+  private Optional<Member> best(ToDoubleFunction<Member> price, Predicate<Member> allowed) {
+    return plan.nodes.stream()
+        .filter(plan::isTrusted)
+        .filter(allowed)
+        .min(
+            Comparator.comparingDouble(price)
+                .thenComparingDouble(node -> plan.cost.size(node, plan.cost.on(node))));
+  }
+
+  private double toLead(int log, Member node) {
+    return perCore(node, led.getOrDefault(node.id(), 0.0) + lanesIn(log));
+  }
+
+  private double toBack(int log, Member primary, Member node) {
+    double shared = byPair.getOrDefault(pair(primary, node), 0.0);
+    return perCore(node, backed.getOrDefault(node.id(), 0.0) + lanesIn(log))
+        + perCore(primary, WEIGHT_OF_A_PAIR * shared);
+  }
+
+  private void count(int log, List<Integer> pair, int sign) {
+    led.merge(pair.getFirst(), sign * lanesIn(log), Double::sum);
+    backed.merge(pair.getLast(), sign * lanesIn(log), Double::sum);
+    byPair.merge(pair, sign * lanesIn(log), Double::sum);
+  }
+
+  private static double lanesIn(int log) {
+    return log == LogChain.VERDICTS ? VERDICT_LOG_IN_LANES : 1;
+  }
+
+  private static List<Integer> pair(Member primary, Member backup) {
+    return List.of(primary.id(), backup.id());
+  }
+
+  private static List<Integer> pairOf(LogChain log) {
+    return log.candidates().stream().limit(2).toList();
   }
 
   /** Connections limit a node as much as cores do, so cores beyond a few earn no more logs. */
-  static double perCore(Member node, int logs) {
-    return (double) logs / Math.min(node.cores(), 4);
+  static double perCore(Member node, double lanes) {
+    return lanes / Math.min(node.cores(), 4);
   }
 }

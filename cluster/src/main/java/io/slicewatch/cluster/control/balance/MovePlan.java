@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +84,7 @@ public final class MovePlan {
         map.lanes().size() + (int) ids.stream().filter(id -> id != LogChain.VERDICTS).count();
     LaneNodes laneNodes = map.isLarge() ? new LaneNodes(this, lanes) : null;
     for (int id : ids) {
-      Optional<List<Integer>> chosen = laneNodes == null ? Optional.empty() : laneNodes.place(id);
+      Optional<List<Integer>> chosen = laneNodes == null ? new LogSpreader(this).place(id) : laneNodes.place(id);
       List<Integer> pair = chosen.or(() -> cheapestPair(id)).orElse(null);
       if (pair == null) {
         return;
@@ -143,6 +144,12 @@ public final class MovePlan {
         || (stuck
             && !touched.contains(range.positions())
             && range.copies().stream().anyMatch(twin -> twin.live() && map.isUp(twin.node())));
+  }
+
+  /** Whether a log that is in use may be moved to even the nodes out. */
+  boolean paysToMove(LogChain log) {
+    return loads.allowance() != Loads.Allowance.NONE
+        && loads.payback().paysToMove(loads.ofLog(log.id()), member(log.primary().node()));
   }
 
   /** Whether no step is under way. */
@@ -294,6 +301,31 @@ public final class MovePlan {
     }
     pieces.sort(Comparator.comparingDouble(piece -> -piece.weight.cores()));
     replace(List.of(range), pieces);
+  }
+
+  /**
+   * Replaces all ranges, if there are any yet, by this many of one width. They have no work, and so
+   * are dealt out by cores. In a large cluster they keep off the nodes with lanes instead.
+   */
+  void cutEvenly(List<Range> all, int count) {
+    all.forEach(range -> range.copies().forEach(this::letGo));
+    twinsByNode.clear();
+    Weight idle = Weight.ofCopy(0, 0);
+    Map<Integer, Integer> dealt = new HashMap<>();
+    ToDoubleFunction<Member> fill = node -> (dealt.getOrDefault(node.id(), 0) + 1.0) / node.cores();
+    for (int i = 0; i < count; i++) {
+      int twin = NOBODY;
+      for (int copy = 0; copy < 2; copy++) {
+        int other = twin;
+        double least =
+            nodes.stream().filter(node -> canPair(node.id(), other)).mapToDouble(fill).min().orElseThrow();
+        Predicate<Member> isDue = node -> map.isLarge() || fill.applyAsDouble(node) <= least;
+        int home = Objects.requireNonNull(cheapest(idle, twin, isDue)).id();
+        addCopy(PositionRange.part(i, count), idle, home, twin, all.isEmpty());
+        dealt.merge(home, 1, Integer::sum);
+        twin = home;
+      }
+    }
   }
 
   /** A shard checks a rule for all its positions or for none, so a merge must not spread that. */

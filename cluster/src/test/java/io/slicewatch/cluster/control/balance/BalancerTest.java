@@ -587,7 +587,7 @@ class BalancerTest {
   }
 
   private static Loads lanesWith(int connections) {
-    LaneLoad each = new LaneLoad(0, 0.1, 0, connections, 0);
+    LaneLoad each = new LaneLoad(0, 0.1, 0, connections, 0, 0);
     return new Loads(
         Map.of(),
         Map.of(0, each, 1, each, 2, each),
@@ -598,6 +598,7 @@ class BalancerTest {
         false,
         false,
         Loads.Allowance.NONE,
-        0);
+        0,
+        new Payback());
   }
 }

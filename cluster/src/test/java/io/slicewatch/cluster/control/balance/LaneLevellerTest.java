@@ -32,6 +32,22 @@ class LaneLevellerTest {
   }
 
   @Test
+  void soAreThoseOfASixthNodeThoughNoOtherLaneIsFarOverTheMean() {
+    ClusterMap six = new Model(1, 6, 6, 4).map;
+    List<Order> orders = new ArrayList<>();
+    for (int second = 0; second < 2; second++) {
+      for (int lane = 0; lane < 12; lane++) {
+        leveller.record(new LaneLoad(lane, lane < 10 ? 0.064 : 0, 0, lane < 10 ? 4_000 : 0, 0, 0));
+      }
+      orders.addAll(leveller.advance(six));
+    }
+
+    assertThat(orders).allMatch(order -> order.shed().toLane() >= 10);
+    assertThat(orders.stream().mapToInt(order -> order.shed().sources()).sum())
+        .isBetween(6_000, 6_700);
+  }
+
+  @Test
   void anOrderIsNotRepeatedBeforeAReportCanShowIt() {
     double[] cores = {0.4, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1};
 
@@ -63,7 +79,7 @@ class LaneLevellerTest {
     for (int second = 0; second < 2; second++) {
       for (LogChain lane : large.lanes()) {
         double kernel = lane.primary().node() == busy ? 0.7 : 0.3;
-        leveller.record(new LaneLoad(lane.id(), lane.id() == 7 ? 0.08 : 0.02, 0, 160, kernel));
+        leveller.record(new LaneLoad(lane.id(), lane.id() == 7 ? 0.08 : 0.02, 0, 160, kernel, 0));
       }
       orders.addAll(leveller.advance(large));
     }
@@ -79,7 +95,7 @@ class LaneLevellerTest {
   void lanesAreAddedOnSpareNodesWhenTheirMachinesAreBusy(double kernel, int added) {
     ClusterMap large = new Model(1, 1_000, 1_000, 1).map;
     LoadHistory history = new LoadHistory();
-    large.lanes().forEach(lane -> history.record(new LaneLoad(lane.id(), 0.02, 0, 160, kernel)));
+    large.lanes().forEach(lane -> history.record(new LaneLoad(lane.id(), 0.02, 0, 160, kernel, 0)));
     history.advance(large);
 
     assertThat(Sizing.missingLanes(large, history.loads(), true)).isEqualTo(added);
@@ -89,7 +105,7 @@ class LaneLevellerTest {
     List<Order> orders = new ArrayList<>();
     for (int second = 0; second < seconds; second++) {
       for (int lane = 0; lane < cores.length; lane++) {
-        leveller.record(new LaneLoad(lane, cores[lane], 0, 100, 0));
+        leveller.record(new LaneLoad(lane, cores[lane], 0, 100, 0, 0));
       }
       orders.addAll(leveller.advance(map));
     }

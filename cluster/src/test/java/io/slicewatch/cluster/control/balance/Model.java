@@ -48,6 +48,7 @@ final class Model {
   final Map<Integer, Double> slowness = new HashMap<>();
   final Map<Integer, Double> kernelShares = new HashMap<>();
   final Map<Integer, Integer> laneConnections = new HashMap<>();
+  final Map<Integer, Double> laneLagSeconds = new HashMap<>();
 
   /**
    * The cores that other programs leave to some nodes. The largest copy of such a node falls behind
@@ -86,6 +87,9 @@ final class Model {
 
   /** Whether the copies of a node that is down are left in the map, as they are at first. */
   boolean waitsForNodesThatAreDown;
+
+  /** Whether a small cluster gets lanes for the nodes that join it. A large one always does. */
+  boolean addsLanes;
 
   ClusterMap map;
 
@@ -179,7 +183,8 @@ final class Model {
       double cores = laneCores.getOrDefault(log.id(), 0.0);
       int connections = laneConnections.getOrDefault(log.id(), cores > 0 ? 100 : 0);
       double kernelShare = kernelShares.getOrDefault(log.primary().node(), 0.0);
-      history.record(new LaneLoad(log.id(), noisy(cores), 0, connections, kernelShare));
+      long lagNs = (long) (1e9 * laneLagSeconds.getOrDefault(log.id(), 0.6));
+      history.record(new LaneLoad(log.id(), noisy(cores), 0, connections, kernelShare, lagNs));
     }
     if (lanesSample) {
       cutSurges();
@@ -191,7 +196,7 @@ final class Model {
     if (!Repair.replaceCopies(plan, node -> !waitsForNodesThatAreDown && !map.isUp(node))) {
       Balancer.balance(plan);
     }
-    if (map.isLarge()) {
+    if (map.isLarge() || addsLanes) {
       int lanes = map.lanes().size();
       int missing = Sizing.missingLanes(map, history.loads(), false);
       plan.addLogs(IntStream.range(lanes, lanes + missing).boxed().toList(), 0);
