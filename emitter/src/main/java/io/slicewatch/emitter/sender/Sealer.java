@@ -32,9 +32,6 @@ final class Sealer {
   /** A promise stays this far back, so that later records' bounds can be rounded up. */
   private static final long PROMISE_MARGIN_NS = 1_000_000;
 
-  /** A tentative frame may be this much slower than the quickest recent question for the time. */
-  private static final long SLOWER_ARRIVAL_NS = 1_500_000;
-
   private final Spool spool;
   private final SourceClock clock;
   private final ClusterTime time;
@@ -131,7 +128,7 @@ final class Sealer {
   }
 
   long latestArrivalNs(long sendingNs) {
-    return sendingNs + history.likelyHighAt(history.lastAskedNs()) + SLOWER_ARRIVAL_NS;
+    return sendingNs + history.likelyHighAt(history.lastAskedNs()) + time.arrivalSlackNs();
   }
 
   /**

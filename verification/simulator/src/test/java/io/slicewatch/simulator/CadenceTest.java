@@ -98,6 +98,30 @@ class CadenceTest {
   }
 
   @Test
+  void fewFramesAreSentTwiceOnANetworkWithJitter() {
+    SimulatedWorld world = new SimulatedWorld(1);
+    Shape shape = new Shape(2, 2, 1, 1, 1L << 30, Duration.ofSeconds(30)).crowdedIf(true);
+    SimulatedCluster cluster = new SimulatedCluster(world, shape, Map.of("all", RULES));
+    world.network().setDelay(Duration.ofMillis(1), Duration.ofMillis(5));
+    EmitterHost host = new EmitterHost(world, world.addHost(100), cluster.endpoints());
+    EventType tick = EventType.of(RuleSet.compile(RULES).event("tick"));
+    Emitter emitter = host.start(EmitterHost.small("quiet").declare(tick));
+    List<byte[]> frames = new ArrayList<>();
+    world.network().setFrameObserver(frames::add);
+    for (int i = 0; i < 1_200; i++) {
+      if (i == 200) {
+        frames.clear();
+      }
+      var _ = emitter.event(tick).set("counter", "c").emit();
+      world.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(frames.stream().filter(frame -> DataFrame.isData(frame, 0, frame.length)).count())
+        .isBetween(200L, 210L);
+    world.shutDown();
+  }
+
+  @Test
   void aBusySourceIsAcknowledgedWithoutAskingButOnlyForWhatIsCommitted() {
     SimulatedWorld world = new SimulatedWorld(1);
     Shape shape = new Shape(2, 2, 1, 1, 1L << 30, Duration.ofSeconds(30));

@@ -15,8 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node that runs, but loses packets or keeps stalling, is the one that loses its logs. */
 class SlowNodeTest {
-  /** Their handshakes would take a node of one core five seconds. */
-  private static final int MANY_SOURCES = 1_200;
+  /** Their handshakes would take a node of two cores five seconds. */
+  private static final int MANY_SOURCES = 2_500;
 
   @ParameterizedTest
   @CsvSource({"3, 0, 20, 9", "5, 0, 20, 6", "5, 1, 20, 6", "5, 0, 5, 15"})
