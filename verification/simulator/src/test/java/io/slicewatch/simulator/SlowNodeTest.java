@@ -82,12 +82,17 @@ class SlowNodeTest {
       rig.addIdleSources(MANY_SOURCES);
       long epoch = rig.lane(0).open().epoch();
       rig.cluster.onNewMap(_ -> assertThat(slowNodes(rig)).isEmpty());
+      long connections = rig.world.network().connectionsOpened();
       stall(rig, rig.primaries().getFirst(), 5);
 
-      rig.ping(15);
+      rig.ping(7);
+      // The stalls cost 2.07 s, whether or not the node is evicted.
+      assertThat(rig.takeWorstAlert()).isLessThan(Duration.ofMillis(2100));
+      rig.ping(8);
 
+      assertThat(rig.takeWorstAlert()).isLessThan(Duration.ofSeconds(1));
       assertThat(rig.lane(0).open().epoch()).isEqualTo(epoch);
-      assertThat(rig.takeWorstAlert()).isLessThan(Duration.ofSeconds(2));
+      assertThat(rig.world.network().connectionsOpened()).isEqualTo(connections);
       rig.assertEveryPingIsOneViolation();
     }
   }
