@@ -136,6 +136,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 
 - [consensus](consensus.md): Consensus: Raft in generations
 - [split-clusters](split-clusters.md): A lane on the small side of a split
+- [payback](payback.md): Moves that pay for themselves, and an even start
 - [slow-nodes](slow-nodes.md): Which end of a bad link is at fault
 - [reconnecting](reconnecting.md): When 10,000 sources reconnect
 - [standby-connections](standby-connections.md): Sources that wait at the backup

@@ -78,7 +78,7 @@ The controller's leader decides once a second, and at once when the lanes' sampl
 | | |
 |---|---|
 | Demand | The CPU time that a copy takes for a second of events, as the median of 11 s. A copy that fills its thread at half speed needs two cores. One that [only waits](bugs/N1590-waiting-shards-are-cut.md) counts what it uses. When the lanes suddenly send a range twice the steps, it is forecast from those. If all demands are more than the cluster has, they are scaled down to fit |
-| Capacity | A node's cores, times its speed as its copies' twins show it. A node that keeps a copy short of CPU for 8 s, while most nodes do not, counts as up to half smaller. That wears off in twenty minutes |
+| Capacity | A node's cores, times its speed as its copies' twins show it. A node that keeps a copy short of CPU for 8 s, or for as long as half of its state takes to copy, while most nodes do not, counts as up to half smaller. That wears off in twenty minutes |
 | Cost | The sum over nodes of their squared shares of CPU, memory and connections, each scaled to a mean of 1. A node with no work costs extra |
 | Budget | A step needs spare CPU: what is under 75% of a node, or under half while the cluster is behind. A node that keeps a copy short of CPU has none. While behind, a cut also needs memory for its new copies. A node loads one to four large copies at a time, and hands on one. Repairs and drains go first, and need no spare CPU. While copies are on a node that is down, the only other steps are urgent cuts, and moves off a node that is behind |
 
@@ -92,7 +92,7 @@ The controller's leader decides once a second, and at once when the lanes' sampl
 
 The last two kinds are rationed. They are free from 8 s to 90 s after the members change or 30% of the load does, and for as long after as steps
 follow one another. Under a steady load there is at most one every five minutes, and the limit on demand is 30% higher. Lag is never itself a reason for a step.
-While some range is over a second late, only nodes with a backlog give copies away. A node that [was lately slow](bugs/N1592-lanes-return-to-a-slow-node.md) takes none.
+A move or a merge also [waits until it pays](payback.md). A node that [was lately slow](bugs/N1592-lanes-return-to-a-slow-node.md) takes none.
 
 Lanes are kept even in four more ways:
 

@@ -62,7 +62,7 @@ went through eight generations in 10 s while a lane waited for it. The likely ca
 | Fault | What happens |
 |---|---|
 | A node is killed, paused, cut off or loses power | The other copy of each of its logs notices within 0.8 s, or 0.4 s if the host says that the process is gone, and goes on with a spare. Each of its shards has a twin that never stopped. Emitters [already have a connection](../docs/contributing/protocol.md#following-a-lane) to the new primary, and subscribers find it from any live address. Once the cluster has been calm for 8 s, lanes are spread evenly again |
-| A node loses packets, or keeps stalling | Its logs' partners notice, and both ends ping each other and three bystanders. The node whose links are all late loses its logs, within about 3 s at a loss of 20%, and `status` names it. It keeps its shards, and can take over logs again after 20 s without trouble. [Balancing waits longer](bugs/N1592-lanes-return-to-a-slow-node.md). If another node has been slow in the last 30 s, the cause is taken to be shared, and nothing moves. Each 20 nodes allow for one more. Waits for a core of under 0.3 s do not count |
+| A node loses packets, or keeps stalling | Its logs' partners notice, and both ends ping each other and three bystanders. The node whose links are all late loses its logs, within about 3 s at a loss of 20%, or [later if it has many sources](payback.md), and `status` names it. It keeps its shards, and can take over logs again after 20 s without trouble. [Balancing waits longer](bugs/N1592-lanes-return-to-a-slow-node.md). If another node has been slow in the last 30 s, the cause is taken to be shared, and nothing moves. Each 20 nodes allow for one more. Waits for a core of under 0.3 s do not count |
 | The node does not return | Its copies of logs are rebuilt on other nodes after about 4 s, and its shards after about 18 s. Each log copies at most 40 MB/s, so live traffic keeps the disk. A new copy of a shard works an eighth of the time while a live one on its node is short of CPU |
 | Sources queue to reconnect at a node, as after a failover | None of that node's lanes blames a source for silence until the queue has gone |
 | A survivor inherits more sources than it has open files for | Those that it turns away [go through other nodes](../docs/contributing/protocol.md#a-connection), and past 17,000 it hands a lane to that lane's backup. While those nodes are full too, `status` says so, and rules wait for the sources that are kept out, new ones too. To avoid this, the busy lanes of one node have their backups on different nodes |

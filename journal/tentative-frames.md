@@ -30,6 +30,19 @@ record keeps its moment where its late bound and lift would be, and whoever send
 **It costs precision.** The late bound has 1.5 ms of slack, and the early one up to 2.5 s of drift, so they are 2 and 3 ms wider. So only sources of a crowded lane do it, and only for frames of up to 32 KiB of the
 spool. The benchmark's 100 busy sources, with half of its events, still ask.
 
+## The slack follows the jitter
+
+On loopback 1.5 ms is plenty. On [six machines](six-machines.md) with tunnelled networks, counters showed otherwise. A refusal costs the frame again and its TCP acknowledgement, just when the machine is short of time for packets.
+
+| A node, in one run | Tentative frames with records, a second | Refused | Of those, late by under 0.5 ms | 1.5 ms | 3.5 ms | 8.5 ms |
+|---|---|---|---|---|---|---|
+| Calm | 11,100 | 12% | 32% | 63% | 83% | 92% |
+| Cold | 11,300 | 28% | 18% | 45% | 74% | 95% |
+| With three lanes | 16,700 | 50% | 22% | 54% | 84% | 98% |
+
+A fixed 5 ms would widen every bound on a good network too. So a source takes one and a half times the slowest of its recent readings, between 1.5 and 5 ms, and forgets half of that in 15 s. Each refusal is such a reading.
+One that is slower than 5 ms met a queue, and is ignored. The lane checks each arrival against what the frame states, so no slack can make a bound wrong.
+
 ## Acknowledgements
 
 They had been once a second because that is how a source noticed a paused node. One with a [standby connection](standby-connections.md) is told, so it now asks every 2.5 s, to read the clock. I began with 1.5 s, since a promise

@@ -1,6 +1,6 @@
 # N6602: a new cluster may move a lane in the first seconds of its load
 
-State: open
+State: fixed
 
 **Found by** a model, in the notes of runs at 2M events/s on four nodes of three cores.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause,** from reading. Lanes are laid out as nodes join, and `LogSpreader` evens out only those without sources. If sources come first, one node leads three lanes and another one, and `LaneSpreader` mends that 8 s later.
 
-**Not tried.** Waiting until the load has settled. It would leave one node with half as much again through the cold start, so it needs a measurement.
+The spreader also counted the verdict log as a lane, so it left three lanes beside one for good if that log was with the one.
 
-**Test.** None.
+**Fix.** New lanes go by count to the nodes with the fewest, and so need no move. A lane with sources moves only [after a calm that is long enough](../payback.md), and not in the first 8 s of a load.
+
+**Test.** `FirstLayoutTest`.

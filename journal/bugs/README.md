@@ -706,7 +706,7 @@ read only by its author.
 | [N6954](N6954-scout-forgets-a-newer-event.md) | fixed | the scout forgot an event, and reported a false violation |
 | [N6600](N6600-a-stopped-feed-rests-for-half-of-the-stop.md) | fixed | after a pause of 60 s, checking stood still for 30 s more |
 | [N6601](N6601-a-long-collection-is-taken-for-a-failure.md) | open | in a backlog, a long garbage collection is taken for a node's failure |
-| [N6602](N6602-a-lane-moves-in-a-cold-start.md) | open | a new cluster may move a lane in the first seconds of its load |
+| [N6602](N6602-a-lane-moves-in-a-cold-start.md) | fixed | a new cluster may move a lane in the first seconds of its load |
 | [N6751](N6751-handshakes-hold-every-rule.md) | fixed | a new backup's handshakes held every rule for seconds |
 | [N6752](N6752-slow-machines-skip-their-rehearsal.md) | fixed | the slowest machines skipped their rehearsal |
 | [N6902](N6902-alerts-are-late-after-a-fast-fill.md) | open | alerts are late after a fast fill to 200M instances |
@@ -826,3 +826,5 @@ read only by its author.
 | [N5951](N5951-every-copy-scans-the-verdict-log.md) | fixed | after a late gap, every copy was sent the whole verdict log |
 | [N5952](N5952-posts-use-only-founding-lanes.md) | partly fixed | posts and bridges use only the lanes that a cluster began with |
 | [N7022](N7022-a-clients-first-short-wait-is-a-gap.md) | open | a client's first stated wait of half a second to a second is a gap for its own keys |
+| [N8100](N8100-a-busy-node-lost-its-lanes.md) | fixed | a node that was only busy lost its lanes, which made a short trouble long |
+| [N8101](N8101-memory-kept-work-on-a-starved-node.md) | fixed | with a large state, a node that stayed short of CPU was not relieved |
