@@ -42,13 +42,13 @@ Placement never bears on a verdict, so none of this can make one wrong.
 
 | A node of the main job, with 13,200 connections and 3.8 GB, in the balancer's model | Before | Now |
 |---|---|---|
-| Late pings, and lanes as prompt as the others | Evicted at once | After 49 s on end |
+| Late pings, and lanes as prompt as the others | Evicted at once | After 49 s on end. So too if its lanes are of 0.4.0, and report no lag |
 | Late pings, and the last to make up a stall of 13 s | At once | Not in that catch-up |
 | Late pings, and lanes 2.4 s later than the others | At once | After 6 s |
 | Short of CPU for 20 s | Three moves and a split | Nothing |
 | Short of CPU for good | Relieved from 8 s on, [but not enough](bugs/N8101-memory-kept-work-on-a-starved-node.md) | From 40 s on |
 
-In the simulator a primary with 2,500 sources stood still for 450 ms of each 550, for 5 s. Over four seeds the worst alert took 2.0 to 2.1 s whether it was evicted or not. Eviction opened 2,530 connections, and now none is opened.
+In the simulator a primary with 2,500 sources stood still for 450 ms of each 550, for 5 s. Over four seeds the worst alert took 2.0 to 2.1 s whether it was evicted or not, so both ways miss the 2 s. Eviction opened 2,530 connections, and now none is opened.
 
 **The cost.** A large node that really loses packets keeps its logs for some 6 s longer. A starved one keeps its copies for 30 s longer, while their twins cover for them.
 

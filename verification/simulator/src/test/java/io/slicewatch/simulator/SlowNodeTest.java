@@ -18,6 +18,8 @@ class SlowNodeTest {
   /** Their handshakes would take a node of two cores five seconds. */
   private static final int MANY_SOURCES = 2_500;
 
+  private static final int LANE_TICK_MS = 100;
+
   @ParameterizedTest
   @CsvSource({"3, 0, 20, 9", "5, 0, 20, 6", "5, 1, 20, 6", "5, 0, 5, 15"})
   void aNodeThatLosesPacketsIsEvictedNamedAndLaterForgiven(
@@ -86,14 +88,25 @@ class SlowNodeTest {
       stall(rig, rig.primaries().getFirst(), 5);
 
       rig.ping(7);
-      // The stalls cost 2.07 s, whether or not the node is evicted.
-      assertThat(rig.takeWorstAlert()).isLessThan(Duration.ofMillis(2100));
+      assertThat(rig.takeWorstAlert()).isLessThan(worstAlertIfEvicted().plusMillis(LANE_TICK_MS));
       rig.ping(8);
 
       assertThat(rig.takeWorstAlert()).isLessThan(Duration.ofSeconds(1));
       assertThat(rig.lane(0).open().epoch()).isEqualTo(epoch);
       assertThat(rig.world.network().connectionsOpened()).isEqualTo(connections);
       rig.assertEveryPingIsOneViolation();
+    }
+  }
+
+  /** The same stalls, with just enough sources for them to send as seldom. */
+  private static Duration worstAlertIfEvicted() {
+    try (Pingers rig = new Pingers(5, 1, 0)) {
+      rig.addIdleSources(200);
+      int primary = rig.primaries().getFirst();
+      stall(rig, primary, 5);
+      rig.ping(7);
+      assertThat(slowNodes(rig)).containsExactly(primary);
+      return rig.takeWorstAlert();
     }
   }
 
