@@ -2,13 +2,10 @@ package io.slicewatch.cluster.control.balance;
 
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Member;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
 
 /**
  * Places new logs, and spreads those that no source uses, evenly by count. Moving one costs nothing
@@ -44,7 +41,7 @@ final class LogSpreader {
 
   /** The pair for a new log. */
   Optional<List<Integer>> place(int log) {
-    return best(node -> toLead(log, node), node -> plan.canPair(node.id(), MovePlan.NOBODY))
+    return primaryFor(log)
         .flatMap(primary -> backupFor(log, primary).map(backup -> pair(primary, backup)));
   }
 
@@ -58,13 +55,14 @@ final class LogSpreader {
     Member oldPrimary = plan.member(old.getFirst());
     Member oldBackup = plan.member(old.getLast());
     Member primary =
-        best(node -> toLead(id, node), node -> backupFor(id, node).isPresent())
+        primaryFor(id)
+            .filter(plan::isTrusted)
             .filter(node -> toLead(id, node) < toLead(id, oldPrimary))
             .orElse(oldPrimary);
     boolean mayStay = plan.canPair(primary.id(), oldBackup.id());
     Member backup =
         backupFor(id, primary)
-            .filter(node -> !mayStay || toBack(id, primary, node) < toBack(id, primary, oldBackup))
+            .filter(node -> !mayStay || (plan.isTrusted(node) && toBack(id, primary, node) < toBack(id, primary, oldBackup)))
             .orElse(oldBackup);
     count(id, pair(primary, backup), 1);
     if (!pair(primary, backup).equals(old)) {
@@ -72,17 +70,13 @@ final class LogSpreader {
     }
   }
 
-  private Optional<Member> backupFor(int log, Member primary) {
-    return best(node -> toBack(log, primary, node), node -> plan.canPair(node.id(), primary.id()));
+  private Optional<Member> primaryFor(int log) {
+    return plan.emptiest(plan.cost.ofPrimary(log), MovePlan.NOBODY, node -> toLead(log, node));
   }
 
-  private Optional<Member> best(ToDoubleFunction<Member> price, Predicate<Member> allowed) {
-    return plan.nodes.stream()
-        .filter(plan::isTrusted)
-        .filter(allowed)
-        .min(
-            Comparator.comparingDouble(price)
-                .thenComparingDouble(node -> plan.cost.size(node, plan.cost.on(node))));
+  private Optional<Member> backupFor(int log, Member primary) {
+    Weight weight = Weight.ofBackup(plan.loads.ofLog(log));
+    return plan.emptiest(weight, primary.id(), node -> toBack(log, primary, node));
   }
 
   private double toLead(int log, Member node) {

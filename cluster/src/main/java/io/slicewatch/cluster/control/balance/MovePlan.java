@@ -196,7 +196,15 @@ public final class MovePlan {
         : null;
   }
 
-  @Nullable Member cheapest(Weight weight, int twin, Predicate<Member> allowed) {
+  /** The cheapest of the nodes that are least full by some count, and trusted if any is. */
+  Optional<Member> emptiest(Weight weight, int twin, ToDoubleFunction<Member> fill) {
+    return nodes.stream()
+        .filter(node -> canPair(node.id(), twin))
+        .min(Comparator.comparing((Member node) -> !isTrusted(node)).thenComparingDouble(fill))
+        .map(least -> cheapest(weight, twin, node -> fill.applyAsDouble(node) <= fill.applyAsDouble(least)));
+  }
+
+  private @Nullable Member cheapest(Weight weight, int twin, Predicate<Member> allowed) {
     return cheapest(weight, twin, allowed, List.of());
   }
 
@@ -316,11 +324,7 @@ public final class MovePlan {
     for (int i = 0; i < count; i++) {
       int twin = NOBODY;
       for (int copy = 0; copy < 2; copy++) {
-        int other = twin;
-        double least =
-            nodes.stream().filter(node -> canPair(node.id(), other)).mapToDouble(fill).min().orElseThrow();
-        Predicate<Member> isDue = node -> map.isLarge() || fill.applyAsDouble(node) <= least;
-        int home = Objects.requireNonNull(cheapest(idle, twin, isDue)).id();
+        int home = emptiest(idle, twin, map.isLarge() ? _ -> 0 : fill).orElseThrow().id();
         addCopy(PositionRange.part(i, count), idle, home, twin, all.isEmpty());
         dealt.merge(home, 1, Integer::sum);
         twin = home;
