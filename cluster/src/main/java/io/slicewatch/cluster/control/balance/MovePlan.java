@@ -204,7 +204,7 @@ public final class MovePlan {
         .map(least -> cheapest(weight, twin, node -> fill.applyAsDouble(node) <= fill.applyAsDouble(least)));
   }
 
-  private @Nullable Member cheapest(Weight weight, int twin, Predicate<Member> allowed) {
+  @Nullable Member cheapest(Weight weight, int twin, Predicate<Member> allowed) {
     return cheapest(weight, twin, allowed, List.of());
   }
 
