@@ -4,6 +4,7 @@ import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
 import io.slicewatch.cluster.feed.WorkProfile;
 import io.slicewatch.cluster.feed.WorkProfile.Point;
 import io.slicewatch.cluster.map.Member;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -78,6 +79,10 @@ final class Cuts {
    */
   private final double leastCoresWorthCutting;
 
+  /** The median range's demand. To cut one with little more would hardly shorten a catch-up. */
+  private final double usualCores;
+
+  private final Payback payback;
   private final long mostRows;
   private final boolean settled;
   private final boolean behind;
@@ -86,8 +91,11 @@ final class Cuts {
     double meanCores = nodes.stream().mapToInt(Member::cores).average().orElseThrow();
     double mostShare = isLarge ? MOST_SHARE_AMONG_MANY : MOST_SHARE_OF_A_NODE;
     this.threadCores = Math.min(MOST_CORES, mostShare * meanCores);
-    double leadingCores =
-        ranges.stream().mapToDouble(range -> loads.of(range.positions()).cores()).sum();
+    double[] demands =
+        ranges.stream().mapToDouble(range -> loads.of(range.positions()).cores()).sorted().toArray();
+    double leadingCores = Arrays.stream(demands).sum();
+    this.usualCores = demands[(demands.length - 1) / 2];
+    this.payback = loads.payback();
     double evenCores = leadingCores / (SHARE_IN_A_CATCH_UP * meanCores * nodes.size());
     // On nodes of one core it is the node that limits a catch-up, and not the thread. And room for
     // the next catch-up is made only in a calm moment, since a cut takes CPU.
@@ -179,7 +187,11 @@ final class Cuts {
     List<Long> cuts = List.of();
     if (sizeByWork(load) > 1 && load.cores() > leastCoresWorthCutting) {
       int pieces = (int) Math.round(load.cores() / mostCores / PIECE_SIZE);
-      cuts = isHot(load, 1) ? toRelieve(range, load, pieces) : toCatchUpSooner(range, load, pieces);
+      if (isHot(load, 1)) {
+        cuts = toRelieve(range, load, pieces);
+      } else if (load.cores() > STEADY_TOLERANCE * usualCores && payback.paysToCopy(load)) {
+        cuts = toCatchUpSooner(range, load, pieces);
+      }
     }
     // Cutting by rows relieves no thread, so it waits while the cluster is behind.
     boolean byRows =
