@@ -5,6 +5,7 @@ import io.slicewatch.engine.Times;
 import io.slicewatch.engine.order.BatchMatcher;
 import io.slicewatch.engine.order.Pass;
 import io.slicewatch.engine.order.PassFilter;
+import io.slicewatch.engine.order.Surroundings;
 import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.races.Races;
@@ -36,6 +37,9 @@ public final class Sieve implements PassFilter {
 
   private static final int USUAL_MATCHES = 1 << 16;
 
+  /** A pass may bring back so many times the rows that it may hand over. Most only expire. */
+  private static final int RECALLS_PER_HAND_OVER = 16;
+
   final EngineCore engine;
   final Races races;
   final RingStore rings;
@@ -44,6 +48,13 @@ public final class Sieve implements PassFilter {
   KeyScan scan;
   MatchWindow window;
   UndoLog undoLog;
+  Surroundings surroundings = new Surroundings();
+
+  /** See {@link #decodedAround}. */
+  long decodedAround;
+
+  /** Those of the last pass. */
+  DueErrors dueErrors = DueErrors.NONE;
 
   /** How many rows one rule may hand over for one cause in a pass of the usual size. */
   private int rowsPerPass = Integer.MAX_VALUE;
@@ -116,6 +127,11 @@ public final class Sieve implements PassFilter {
     return rule < forwarded.length ? forwarded[rule] : 0;
   }
 
+  /** How many events around passes have been sketched, since the program last changed. */
+  public long sketchedEvents() {
+    return surroundings.sketchedEvents();
+  }
+
   @Override
   public long bytes() {
     return window.bytes() + undoLog.bytes() + scan.bytes();
@@ -123,21 +139,78 @@ public final class Sieve implements PassFilter {
 
   @Override
   public long take(Pass pass, BitSet rules) {
-    if (!engine.program().equals(program)) {
-      program = engine.program();
-      terms.clear();
-      taken = Arrays.copyOf(taken, program.rules().size());
-      forwarded = Arrays.copyOf(forwarded, taken.length);
-    }
+    followProgram();
     busy.andNot(rules);
-    long untilNs = new SievePass(this, pass, passes++).take(rules);
+    long untilNs = new SievePass(this, shortened(pass, rules), passes++).take(rules);
     smallPasses = 4L * window.matches.size < window.matches.hashes.length ? smallPasses + 1 : 0;
     window.matches.clear();
+    surroundings.endPass();
     if (smallPasses == SMALL_PASSES) {
       startArrays();
     }
     rings.tidy();
     return untilNs;
+  }
+
+  /** Ends a pass where the rings' deadlines can be seen to, before anything is decoded. */
+  private Pass shortened(Pass pass, BitSet rules) {
+    long cutNs = pass.extent().cutNs();
+    long stopNs = recallDue(rules, pass.extent().stopNs());
+    dueErrors = DueErrors.of(rings, rules, cutNs, pass.extent().stopNs());
+    boolean sievesAny = rules.stream().anyMatch(this::canSieve);
+    stopNs = Math.min(stopNs, sievesAny ? PassTimes.stopNs(pass, dueErrors) : Long.MAX_VALUE);
+    return pass.stoppingAt(Math.clamp(stopNs, cutNs, pass.extent().stopNs()));
+  }
+
+  /**
+   * Brings back the rows in tiles that are due in a pass, and those that may race with its end.
+   * Returns how far the pass may go, which is less than its stop if they are too many for one.
+   */
+  private long recallDue(BitSet rules, long stopNs) {
+    long untilNs = Times.plus(stopNs, RingStore.MOST_ERROR_NS);
+    int most = Math.clamp((long) RECALLS_PER_HAND_OVER * mostHandOvers(), 1, Integer.MAX_VALUE);
+    long recalledNs = Long.MAX_VALUE;
+    for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
+      recalledNs = Math.min(recalledNs, rings.recallDue(rule, untilNs, most));
+    }
+    return recalledNs;
+  }
+
+  @Override
+  public long aheadNs() {
+    return dueErrors.usualNs();
+  }
+
+  private void followProgram() {
+    if (!engine.program().equals(program)) {
+      program = engine.program();
+      terms.clear();
+      surroundings = new Surroundings();
+      taken = Arrays.copyOf(taken, program.rules().size());
+      forwarded = Arrays.copyOf(forwarded, taken.length);
+    }
+  }
+
+  @Override
+  public BitSet unfiltered(BitSet rules, long cutNs) {
+    followProgram();
+    BitSet unfiltered = new BitSet();
+    for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
+      if (engine.program().rule(rule).untilNs() > cutNs && !canSieve(rule)) {
+        unfiltered.set(rule);
+      }
+    }
+    return unfiltered;
+  }
+
+  boolean canSieve(int rule) {
+    RuleFamily family = rings.families().of(rule);
+    return family != null && !terms(family).wantsEveryEvent(rings.families().member(rule));
+  }
+
+  @Override
+  public long decodedAround() {
+    return decodedAround;
   }
 
   @Override
