@@ -37,7 +37,7 @@ This is the answer to the problem of renting or buying. Whoever waits until the 
 No price is over 60 s. An account loses a quarter of a second in each second without trouble, so a trouble that comes and goes is still met.
 It replaces four tests of whether alerts are late, in the balancer and the spreaders. One of those had let backups move in a catch-up.
 
-Such a cut also needs a range with 1.3 times the median's demand. Without that, noise cut ranges of an even load, which shortens nothing.
+Such a cut also needs a range with 1.3 times the median's demand. Without that, noise cut ranges of an even load, which shortens nothing. And no range is halved for a node that is under 35% busy.
 
 Repairs, drains, failovers and cuts of a range that is too large do not wait. Nor does a node with up to 250 connections a core, so small clusters behave as they did.
 Placement never bears on a verdict, so none of this can make one wrong.

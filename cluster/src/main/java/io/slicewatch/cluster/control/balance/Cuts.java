@@ -190,7 +190,7 @@ final class Cuts {
       if (isHot(load, 1)) {
         cuts = toRelieve(range, load, pieces);
       } else if (load.cores() > STEADY_TOLERANCE * usualCores && payback.paysToCopy(load)) {
-        cuts = besideKeys(range, load, pieces);
+        cuts = toCatchUpSooner(range, load, pieces);
       }
     }
     // Cutting by rows relieves no thread, so it waits while the cluster is behind.
@@ -206,7 +206,7 @@ final class Cuts {
    * A range that keeps up is never cut inside a key. That makes both sides dearer, and relieves
    * neither if the key has a running total.
    */
-  static List<Long> besideKeys(Range range, RangeLoad load, int pieces) {
+  private static List<Long> toCatchUpSooner(Range range, RangeLoad load, int pieces) {
     WorkProfile work = WorkProfile.of(load.work());
     // A heavy key in the middle needs a cut on either side.
     return IntStream.of(pieces, pieces + 1)
