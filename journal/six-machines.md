@@ -104,3 +104,5 @@ The parts had not reported 35 s later, so this run is **unchecked** too. The tar
 
 Since the last run, sources that are held back wait for credit, twins pause, and a catch-up cuts no range. The question is what six machines do now, from cold, and why: which node is called slow, which lanes and ranges move,
 and which packets the load adds to those of idle sources. One machine cannot tell. It has no tunnel, no jitter between hosts, and too few cores for six nodes and their load.
+
+The next question is whether [moves that wait until they pay](payback.md) keep a pause and a kill short there, and how many fewer frames the [new slack](tentative-frames.md#the-slack-follows-the-jitter) sends twice.
