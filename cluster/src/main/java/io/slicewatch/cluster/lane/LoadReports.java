@@ -35,7 +35,8 @@ final class LoadReports {
     shedder.planForZones(map, context.self().node(), context.random());
     context.send(
         Address.agent(context.self().node()),
-        new LaneLoad(lane, cores, rate, connections, use.kernel(), nowNs - committed.frontier().leastNs()));
+        new LaneLoad(
+            lane, cores, rate, connections, use.kernel(), nowNs - committed.frontier().leastNs()));
     reportedEvents = committed.accepted();
   }
 }

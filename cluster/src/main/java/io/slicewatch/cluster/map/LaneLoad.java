@@ -12,5 +12,10 @@ import io.slicewatch.cluster.runtime.Message;
  * @param lagNs how far its committed frontier is behind the clock, or 0 from an earlier release
  */
 public record LaneLoad(
-    int lane, double cpuCores, double eventsPerSecond, int connections, double kernelShare, long lagNs)
+    int lane,
+    double cpuCores,
+    double eventsPerSecond,
+    int connections,
+    double kernelShare,
+    long lagNs)
     implements Message {}

@@ -55,7 +55,9 @@ public final class BackupSpreader {
     if (!backupSpreader.relieveOverfull(movable)) {
       boolean isWhole = !plan.budget.lacksCopies();
       backupSpreader.spreadBackups(
-          movable.stream().filter(lane -> (isWhole && plan.paysToMove(lane)) || backupSpreader.isOverfull(lane)).toList(),
+          movable.stream()
+              .filter(lane -> (isWhole && plan.paysToMove(lane)) || backupSpreader.isOverfull(lane))
+              .toList(),
           fullDisks);
     }
   }

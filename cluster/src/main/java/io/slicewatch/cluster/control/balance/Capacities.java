@@ -78,7 +78,8 @@ final class Capacities {
    * @param bytesOn the state of a node's copies, of which up to half would then move
    * @param isInUse whether any source is connected
    */
-  boolean advance(ClusterMap map, Map<Integer, Double> given, IntToDoubleFunction bytesOn, boolean isInUse) {
+  boolean advance(
+      ClusterMap map, Map<Integer, Double> given, IntToDoubleFunction bytesOn, boolean isInUse) {
     second++;
     noteSlowNodes(map, isInUse);
     learnSpeeds(map);
@@ -95,7 +96,8 @@ final class Capacities {
     for (Map.Entry<Integer, Double> each : given.entrySet()) {
       int node = each.getKey();
       int seconds = secondsShort.merge(node, 1, Integer::sum);
-      if (seconds % SECONDS_SHORT == 0 && seconds >= Payback.secondsToCopy(bytesOn.applyAsDouble(node) / 2)) {
+      if (seconds % SECONDS_SHORT == 0
+          && seconds >= Payback.secondsToCopy(bytesOn.applyAsDouble(node) / 2)) {
         double before = shares.getOrDefault(node, 1.0);
         double seen =
             each.getValue()

@@ -92,7 +92,10 @@ final class Cuts {
     double mostShare = isLarge ? MOST_SHARE_AMONG_MANY : MOST_SHARE_OF_A_NODE;
     this.threadCores = Math.min(MOST_CORES, mostShare * meanCores);
     double[] demands =
-        ranges.stream().mapToDouble(range -> loads.of(range.positions()).cores()).sorted().toArray();
+        ranges.stream()
+            .mapToDouble(range -> loads.of(range.positions()).cores())
+            .sorted()
+            .toArray();
     double leadingCores = Arrays.stream(demands).sum();
     this.usualCores = demands[(demands.length - 1) / 2];
     this.payback = loads.payback();

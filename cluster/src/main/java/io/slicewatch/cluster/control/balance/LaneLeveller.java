@@ -90,7 +90,9 @@ public final class LaneLeveller {
     boolean someAreEmpty =
         !map.isLarge() && quietestFirst.stream().anyMatch(group -> group.connections == 0);
     double tooBusy =
-        Math.max(map.isLarge() ? LEAST_BUSY_SHARE : LEAST_CORES, (someAreEmpty ? FULL : TOO_BUSY) * mean);
+        Math.max(
+            map.isLarge() ? LEAST_BUSY_SHARE : LEAST_CORES,
+            (someAreEmpty ? FULL : TOO_BUSY) * mean);
     List<Order> orders = new ArrayList<>();
     for (Group giver : quietestFirst.reversed()) {
       if (giver.load < tooBusy) {

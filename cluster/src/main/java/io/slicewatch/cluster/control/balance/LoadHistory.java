@@ -68,7 +68,8 @@ public final class LoadHistory {
                 now.eventsPerSecond(),
                 // Sources take a while to come back to a lane that has just failed over.
                 Math.max(now.connections(), old.connections() * 9 / 10),
-                old.kernelShare() + NEWEST_WEIGHT * (now.kernelShare() - old.kernelShare()), now.lagNs()));
+                old.kernelShare() + NEWEST_WEIGHT * (now.kernelShare() - old.kernelShare()),
+                now.lagNs()));
   }
 
   public void record(RouteSample sample) {

@@ -62,7 +62,10 @@ final class LogSpreader {
     boolean mayStay = plan.canPair(primary.id(), oldBackup.id());
     Member backup =
         backupFor(id, primary)
-            .filter(node -> !mayStay || (plan.isTrusted(node) && toBack(id, primary, node) < toBack(id, primary, oldBackup)))
+            .filter(node ->
+                !mayStay
+                    || (plan.isTrusted(node)
+                        && toBack(id, primary, node) < toBack(id, primary, oldBackup)))
             .orElse(oldBackup);
     count(id, pair(primary, backup), 1);
     if (!pair(primary, backup).equals(old)) {

@@ -84,7 +84,8 @@ public final class MovePlan {
         map.lanes().size() + (int) ids.stream().filter(id -> id != LogChain.VERDICTS).count();
     LaneNodes laneNodes = map.isLarge() ? new LaneNodes(this, lanes) : null;
     for (int id : ids) {
-      Optional<List<Integer>> chosen = laneNodes == null ? new LogSpreader(this).place(id) : laneNodes.place(id);
+      Optional<List<Integer>> chosen =
+          laneNodes == null ? new LogSpreader(this).place(id) : laneNodes.place(id);
       List<Integer> pair = chosen.or(() -> cheapestPair(id)).orElse(null);
       if (pair == null) {
         return;
@@ -201,7 +202,8 @@ public final class MovePlan {
     return nodes.stream()
         .filter(node -> canPair(node.id(), twin))
         .min(Comparator.comparing((Member node) -> !isTrusted(node)).thenComparingDouble(fill))
-        .map(least -> cheapest(weight, twin, node -> fill.applyAsDouble(node) <= fill.applyAsDouble(least)));
+        .map(least ->
+            cheapest(weight, twin, node -> fill.applyAsDouble(node) <= fill.applyAsDouble(least)));
   }
 
   @Nullable Member cheapest(Weight weight, int twin, Predicate<Member> allowed) {

@@ -99,8 +99,8 @@ public final class Payback {
 
   private static void charge(Map<Integer, Double> accounts, Map<Integer, Double> seconds) {
     accounts.replaceAll((node, sum) -> seconds.containsKey(node) ? sum : sum - FORGOTTEN_A_SECOND);
-    seconds.forEach((node, more) ->
-        accounts.merge(node, more, (sum, _) -> Math.min(MOST_SECONDS, sum + more)));
+    seconds.forEach(
+        (node, more) -> accounts.merge(node, more, (sum, _) -> Math.min(MOST_SECONDS, sum + more)));
     accounts.values().removeIf(sum -> sum <= 0);
   }
 
