@@ -125,9 +125,15 @@ public final class MemoryBudget {
     return Math.clamp(bytes / 1024, 1, MIN_FROZEN_BATCH);
   }
 
-  /** Returns about how many bytes of rows make a tile. They pass through the heap together. */
+  /**
+   * Returns about how many bytes of rows make a tile. They pass through the heap together, in an
+   * array that takes whole regions of 4 MiB if it is over half of one. So it is just under 8, 4 or
+   * 2 MiB, or smaller.
+   */
   public int bytesInATile() {
-    return Math.clamp(bytes / 64, LEAST_TILE_BYTES, MOST_TILE_BYTES);
+    int wanted = Math.clamp(bytes / 64, LEAST_TILE_BYTES, MOST_TILE_BYTES);
+    int fitting = MOST_TILE_BYTES >> (wanted == MOST_TILE_BYTES ? 0 : wanted >= MOST_TILE_BYTES / 2 ? 1 : 2);
+    return Math.min(wanted, fitting);
   }
 
   /** Takes room on the heap for rows on their way to a tile, and tells whether there was any. */

@@ -55,7 +55,7 @@ class RingEvictorTest {
       holds.engine.limitMemory(budget, new HeapTileFiles().newFolder());
       holds.advance(1);
       for (int pass = 0; pass < 160; pass++) {
-        long othersBytes = (pass < 120 ? 66 : 80) * MIB - budget.residentBytes();
+        long othersBytes = (pass < 120 ? 66L : 80L) * MIB - budget.residentBytes();
         budget.add(othersBytes, othersBytes);
         playPass(holds, pass);
         if (pass < 120) {

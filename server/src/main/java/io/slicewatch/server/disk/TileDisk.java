@@ -39,6 +39,10 @@ final class TileDisk implements AutoCloseable {
   private static final int OPEN_FILE_PARTS = 8;
 
   private static final int MOST_OPEN_FILES = 2048;
+
+  /** A log's sync waits behind every tile that is being synced, so a large node has no more. */
+  private static final int MOST_WRITERS = 4;
+
   private static final long CACHED_READ_NS = 30_000;
 
   /** One slow read may only mean that its thread lost the core. */
@@ -52,7 +56,7 @@ final class TileDisk implements AutoCloseable {
   private final SequencedMap<String, FileChannel> open = new LinkedHashMap<>(16, 0.75f, true);
   private final ExecutorService writers =
       Executors.newFixedThreadPool(
-          Math.max(2, Runtime.getRuntime().availableProcessors() / 2), Threads.named("tile-write"));
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MOST_WRITERS), Threads.named("tile-write"));
 
   TileDisk(FileDisk disk, Path root, FileOperations operations) {
     this.disk = disk;
