@@ -132,7 +132,8 @@ public final class MemoryBudget {
    */
   public int bytesInATile() {
     int wanted = Math.clamp(bytes / 64, LEAST_TILE_BYTES, MOST_TILE_BYTES);
-    int fitting = MOST_TILE_BYTES >> (wanted == MOST_TILE_BYTES ? 0 : wanted >= MOST_TILE_BYTES / 2 ? 1 : 2);
+    int fitting =
+        MOST_TILE_BYTES >> (wanted == MOST_TILE_BYTES ? 0 : wanted >= MOST_TILE_BYTES / 2 ? 1 : 2);
     return Math.min(wanted, fitting);
   }
 

@@ -56,7 +56,8 @@ final class TileDisk implements AutoCloseable {
   private final SequencedMap<String, FileChannel> open = new LinkedHashMap<>(16, 0.75f, true);
   private final ExecutorService writers =
       Executors.newFixedThreadPool(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MOST_WRITERS), Threads.named("tile-write"));
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MOST_WRITERS),
+          Threads.named("tile-write"));
 
   TileDisk(FileDisk disk, Path root, FileOperations operations) {
     this.disk = disk;
