@@ -26,7 +26,8 @@ final class Lead {
 
   /**
    * A backlog comes in blocks, and the twin that gets one first is then far ahead. Within this the
-   * choice of {@link FirstCopies} stands while both get on, or the leaders would fall on the nodes at random.
+   * choice of {@link FirstCopies} stands while both get on, or the leaders would fall on the nodes
+   * at random.
    */
   private static final long LEVEL_IN_BACKLOG_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -114,10 +115,12 @@ final class Lead {
         .orElse(Long.MIN_VALUE);
   }
 
-  private static OptionalLong furthestNs(Stream<Other> some, long reachedNs, ToLongFunction<Other> levelNs) {
+  private static OptionalLong furthestNs(
+      Stream<Other> some, long reachedNs, ToLongFunction<Other> levelNs) {
     return some.filter(other -> other.relation.covers)
-        .filter(
-            other -> other.reachedNs - reachedNs > (other.relation.winsTies ? -1 : 1) * levelNs.applyAsLong(other))
+        .filter(other ->
+            other.reachedNs - reachedNs
+                > (other.relation.winsTies ? -1 : 1) * levelNs.applyAsLong(other))
         .mapToLong(Other::reachedNs)
         .max();
   }
