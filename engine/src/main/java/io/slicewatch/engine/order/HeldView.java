@@ -229,6 +229,11 @@ final class HeldView {
     return limitNs;
   }
 
+  /** Whether any of the events are. */
+  boolean isOnDisk() {
+    return backlog != null;
+  }
+
   /** Starts to fetch a stretch from disk, and tells whether all of it is in memory. */
   boolean load(long afterNs, long untilNs) {
     return backlog == null || backlog.load(pages(afterNs, untilNs));

@@ -20,6 +20,9 @@ public interface PassFilter {
   /** Returns how many events around its last pass it had to decode. */
   long decodedAround();
 
+  /** Returns how many hashes of such events it had to scan. */
+  long scannedAround();
+
   /** Returns a sink that may be given all of some rules' events up to a time, with no filter. */
   TraceSink bypass(TraceSink sink, BitSet rules, long untilNs);
 

@@ -121,6 +121,30 @@ public final class PassMatches extends MatchColumns {
     touched = sum;
   }
 
+  /**
+   * Does the same for all that a search for races reads of them, much of which is in their batches.
+   * Each loop takes one hop for all.
+   */
+  public void fetchEvents(int[] positions, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      int at = positions[i];
+      sum += timesNs[at] + origins[at] + entrances[at] + fieldsAt[at] + wideKeyLengths[at];
+      sum += wideKeysAt[at] + wideHashes[at] + hashes[at] + flags[at];
+      scratch[i] = events[at];
+    }
+    for (int i = 0; i < count; i++) {
+      scratch[i] = partByEvent[scratch[i]];
+    }
+    for (int i = 0; i < count; i++) {
+      Part part = parts[scratch[i]];
+      int at = positions[i];
+      sum += part.batch.touch(events[at] - part.eventShift, fieldsAt[at] - part.byteShift);
+    }
+    fetchKeys(positions, count);
+    touched += sum;
+  }
+
   /** Reads the cache lines of some positions, and returns a sum of no use. */
   private long touch(int from, int to) {
     return touch(hashes, from, to)

@@ -38,12 +38,16 @@ final class Sketch {
   long usedIn;
 
   private final BitSet entrances = new BitSet();
+
+  // By entrance, the runs that are being filled.
   private final @Nullable SketchRun[] lastRuns;
+  private final @Nullable SketchRun[] busyRuns;
 
   private Sketch(long afterNs, long untilNs, long[] membersByEntrance) {
     this.afterNs = afterNs;
     this.untilNs = untilNs;
     this.lastRuns = new SketchRun[membersByEntrance.length];
+    this.busyRuns = new SketchRun[membersByEntrance.length];
     for (int id = 0; id < membersByEntrance.length; id++) {
       entrances.set(id, membersByEntrance[id] != 0);
     }
@@ -73,12 +77,34 @@ final class Sketch {
   /** Returns an entrance's run that has room for more matches. */
   SketchRun runFor(Entrance entrance, int parentCount, int more) {
     SketchRun run = lastRuns[entrance.id];
-    if (run == null || run.count + more > MOST) {
-      run = new SketchRun(entrance, parentCount);
-      lastRuns[entrance.id] = run;
-      runs.add(run);
+    if (run == null || run.size + more > MOST) {
+      // An entrance that has filled one run is likely to fill another.
+      int expected = run == null ? more : MOST;
+      run = start(SketchRun.mixed(entrance, parentCount), expected, lastRuns);
     }
-    run.reserve(run.count + more);
+    run.reserve(run.size + more);
+    return run;
+  }
+
+  /** Names an entrance's busy key, unless it has one. */
+  void suggestBusyKey(Entrance entrance, int hash) {
+    if (busyRuns[entrance.id] == null) {
+      start(SketchRun.ofOneKey(entrance, hash), MOST, busyRuns);
+    }
+  }
+
+  /** Returns a run of that key with room for more matches, or null if there is no such key. */
+  @Nullable SketchRun busyRunFor(Entrance entrance, int more) {
+    SketchRun run = busyRuns[entrance.id];
+    return run == null || run.size + more <= MOST
+        ? run
+        : start(SketchRun.ofOneKey(entrance, run.own[0]), MOST, busyRuns);
+  }
+
+  private SketchRun start(SketchRun run, int matches, @Nullable SketchRun[] byEntrance) {
+    run.reserve(matches);
+    byEntrance[run.entrance.id] = run;
+    runs.add(run);
     return run;
   }
 

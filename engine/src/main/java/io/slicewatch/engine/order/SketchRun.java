@@ -7,7 +7,10 @@ import io.slicewatch.engine.paths.KeyHashes;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** Up to a few hundred matches of one entrance in a {@link Sketch}. */
+/**
+ * Up to a few hundred matches of one entrance in a {@link Sketch}. Those of a busy key have runs of
+ * their own, which show its hash once.
+ */
 public final class SketchRun implements KeyHashes {
   private static final int[] NONE = {};
 
@@ -28,28 +31,43 @@ public final class SketchRun implements KeyHashes {
   /** There are none if the entrance does not name its parents. */
   final int[][] parents;
 
-  int count;
+  final boolean isOfOneKey;
 
-  SketchRun(Entrance entrance, int parentCount) {
+  /** How many matches it has. */
+  int size;
+
+  private SketchRun(Entrance entrance, int parentCount, boolean isOfOneKey) {
     this.entrance = entrance;
     this.parents = new int[parentCount][0];
+    this.isOfOneKey = isOfOneKey;
+  }
+
+  static SketchRun mixed(Entrance entrance, int parentCount) {
+    return new SketchRun(entrance, parentCount, false);
+  }
+
+  static SketchRun ofOneKey(Entrance entrance, int hash) {
+    SketchRun run = new SketchRun(entrance, 0, true);
+    run.own = new int[] {hash};
+    return run;
   }
 
   /** Makes room for so many matches in all. */
   void reserve(int matches) {
-    if (matches > own.length) {
-      int capacity = Math.min(MOST, Math.max(matches, 4 * own.length));
-      events = Arrays.copyOf(events, capacity);
-      timesNs = Arrays.copyOf(timesNs, capacity);
-      own = Arrays.copyOf(own, capacity);
-      wide = entrance.isWide() ? Arrays.copyOf(wide, capacity) : NONE;
-      Arrays.setAll(parents, parent -> Arrays.copyOf(parents[parent], capacity));
+    if (matches <= events.length) {
+      return;
     }
+    int capacity = Math.min(MOST, Math.max(matches, 4 * events.length));
+    events = Arrays.copyOf(events, capacity);
+    timesNs = Arrays.copyOf(timesNs, capacity);
+    own = isOfOneKey ? own : Arrays.copyOf(own, capacity);
+    wide = entrance.isWide() ? Arrays.copyOf(wide, capacity) : NONE;
+    Arrays.setAll(parents, parent -> Arrays.copyOf(parents[parent], capacity));
   }
 
   @Override
   public int count() {
-    return count;
+    return isOfOneKey ? 1 : size;
   }
 
   @Override

@@ -32,6 +32,8 @@ public final class Surroundings {
   /** A few cohorts may take turns, each with sketches of its own. */
   private static final int KEPT_PASSES = 3;
 
+  private static final int[] NO_MARKS = new int[MOST];
+
   /** The part of a sketch that the pass uses. */
   private static final class Stretch {
     final Sketch sketch;
@@ -85,11 +87,14 @@ public final class Surroundings {
   private final int[] marks = new int[MOST];
   private long passes;
   private int matchCount;
+  private int hashCount;
   private long sketchedEvents;
 
   /** Starts a pass, and wants the events that always matter: parents' events, and odd ones. */
   void start(HeldView view, Pass.Extent extent, BatchMatcher matcher, long[] members) {
     passes++;
+    matchCount = 0;
+    hashCount = 0;
     cover(view, extent.afterNs(), extent.cutNs(), false, matcher, members);
     cover(view, extent.stopNs(), extent.lastNs(), true, matcher, members);
     sketches.removeIf(sketch -> sketch.usedIn <= passes - KEPT_PASSES);
@@ -104,12 +109,13 @@ public final class Surroundings {
   }
 
   private void place(SketchRun run, Stretch stretch, Wish always) {
-    matchCount += run.count;
+    matchCount += run.size;
+    hashCount += run.count();
     if (run.entrance.isWhole()) {
       listOf(run.entrance.family).add(new Placed(run, stretch));
       run.odd.stream().forEach(match -> want(run, stretch, match, always));
     } else {
-      for (int match = 0; match < run.count; match++) {
+      for (int match = 0; match < run.size; match++) {
         want(run, stretch, match, always);
       }
     }
@@ -177,16 +183,25 @@ public final class Surroundings {
   public Wish want(RuleFamily family, Chooser chooser) {
     Wish wish = new Wish();
     for (Placed placed : listOf(family)) {
-      int count = placed.run.count;
-      Arrays.fill(marks, 0, count, 0);
-      chooser.mark(placed.run, placed.stretch.isAhead, marks);
-      for (int match = 0; match < count; match++) {
-        if (marks[match] != 0) {
-          want(placed.run, placed.stretch, match, wish);
-        }
+      SketchRun run = placed.run;
+      Arrays.fill(marks, 0, run.count(), 0);
+      chooser.mark(run, placed.stretch.isAhead, marks);
+      if (run.isOfOneKey && marks[0] == 0) {
+        continue;
+      } else if (run.isOfOneKey) {
+        Arrays.fill(marks, 1);
+      }
+      for (int match = nextMarked(0, run.size); match < run.size; ) {
+        want(run, placed.stretch, match, wish);
+        match = nextMarked(match + 1, run.size);
       }
     }
     return wish;
+  }
+
+  private int nextMarked(int from, int to) {
+    int found = Arrays.mismatch(marks, from, to, NO_MARKS, from, to);
+    return found < 0 ? to : from + found;
   }
 
   private static void want(SketchRun run, Stretch stretch, int match, Wish wish) {
@@ -223,6 +238,11 @@ public final class Surroundings {
     }
   }
 
+  /** Returns how many hashes there were around the last pass. */
+  public int hashes() {
+    return hashCount;
+  }
+
   /** Returns how many events it has sketched in all. */
   public long sketchedEvents() {
     return sketchedEvents;
@@ -232,6 +252,5 @@ public final class Surroundings {
   public void endPass() {
     stretches.clear();
     runsByFamily.clear();
-    matchCount = 0;
   }
 }

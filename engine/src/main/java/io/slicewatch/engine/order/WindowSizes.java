@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import java.util.function.LongToDoubleFunction;
 import io.slicewatch.engine.Times;
 import java.util.BitSet;
 import java.util.function.LongPredicate;
@@ -36,6 +37,13 @@ final class WindowSizes {
 
   /** A long filtered window takes this part of the room at most, since it may all be sorted too. */
   private static final int LONG_PARTS = 6;
+
+  /** Scanning this many hashes around an event costs about a tenth of its step. */
+  private static final int SCANNED_PER_SETTLED = 2;
+
+  // What part of its limit a guess at such a window aims for, and the least that is accepted.
+  private static final double GUESSED_FULLNESS = 0.95;
+  private static final double LEAST_FULLNESS = 0.7;
 
   int windowEvents = MOST_WINDOW_EVENTS;
   long windowBytes = Long.MAX_VALUE;
@@ -111,26 +119,34 @@ final class WindowSizes {
   }
 
   /**
-   * Does the same where the surroundings are only scanned, so that the window need not grow with
-   * them. It does grow with those of them that the last pass had to decode.
+   * Returns where a window ends whose surroundings are only scanned, so that it need hardly grow with
+   * them. It does grow with those of them that the last pass had to decode. It ends at the cut if
+   * the next instant is too large.
    */
-  long lengthenedAmongSketches(HeldView view, Cohort cohort, long untilNs, long decoded) {
-    if (untilNs >= cohort.stopNs()) {
-      return untilNs;
-    }
+  long endAmongSketches(HeldView view, Cohort cohort, PassFilter filter) {
     long cutNs = cohort.cutNs();
-    long aroundNs = cutNs - view.lookBackNs(cutNs) + 2 * view.bounds(untilNs, untilNs).spanNs();
-    long worthNs =
-        Math.clamp(Times.plus(cutNs, FILTERED_SURROUNDINGS * aroundNs), untilNs, cohort.stopNs());
     long usualEvents = (long) FILTERED_WINDOWS * windowEvents;
-    long mostEvents = Math.max(usualEvents, Inbox.SETTLED_PER_SURROUNDINGS * decoded);
+    long neededEvents = Inbox.SETTLED_PER_SURROUNDINGS * filter.decodedAround();
+    long worthEvents = Math.min(2 * usualEvents, filter.scannedAround() / SCANNED_PER_SETTLED);
+    long mostEvents = Math.max(usualEvents, Math.max(neededEvents, worthEvents));
     long mostBytes =
-        mostEvents == usualEvents ? windowBytes : Math.max(windowBytes, crowdBytes / LONG_PARTS);
+        neededEvents <= usualEvents ? windowBytes : Math.max(windowBytes, crowdBytes / LONG_PARTS);
     HeldView decoding = view.as(Holding.DECODED);
-    return HeldView.lastTime(
-        untilNs,
-        worthNs,
-        ns -> view.events(cutNs, ns) <= mostEvents && !decoding.outweighs(cutNs, ns, mostBytes));
+    LongToDoubleFunction fullness =
+        ns ->
+            Math.max(
+                (double) view.events(cutNs, ns) / (double) mostEvents,
+                (double) decoding.weight(cutNs, ns, 1) / (double) mostBytes);
+    double whole = fullness.applyAsDouble(cohort.stopNs());
+    if (whole <= 1) {
+      return cohort.stopNs();
+    }
+    // Events are mostly spread evenly, and each look at a time searches every batch.
+    long guessNs = cutNs + (long) ((double) (cohort.stopNs() - cutNs) * GUESSED_FULLNESS / whole);
+    double guessed = fullness.applyAsDouble(guessNs);
+    return guessed <= 1 && guessed >= LEAST_FULLNESS
+        ? guessNs
+        : HeldView.lastTime(cutNs, cohort.stopNs(), ns -> fullness.applyAsDouble(ns) <= 1);
   }
 
   /** Whether so little would be settled that the same events would be sorted many times over. */

@@ -21,6 +21,9 @@ final class KeyScan {
   private final KeySums sums;
   private final long[] hashes = new long[CHUNK];
 
+  /** Most keys that have several events have two. */
+  private final int[] positions = new int[2 * CHUNK];
+
   KeyScan(RingStore rings, MatchWindow window, UndoLog undoLog) {
     this.rings = rings;
     this.matches = window.matches;
@@ -58,6 +61,12 @@ final class KeyScan {
         hashes[i] = matches.hashes[heads.get(from + i)];
       }
       rings.fetch(hashes, 0, count);
+      for (int i = 0; i < count; i++) {
+        int end = window.groups.ends[heads.get(from + i)];
+        positions[2 * i] = window.groups.grouped[end - 1];
+        positions[2 * i + 1] = window.groups.grouped[end - 2];
+      }
+      matches.fetchEvents(positions, 2 * count);
       for (int i = 0; i < count; i++) {
         steps.takeSeveral(heads.get(from + i));
       }

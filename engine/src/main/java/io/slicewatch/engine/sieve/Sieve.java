@@ -209,6 +209,11 @@ public final class Sieve implements PassFilter {
   }
 
   @Override
+  public long scannedAround() {
+    return surroundings.hashes();
+  }
+
+  @Override
   public long decodedAround() {
     return decodedAround;
   }
