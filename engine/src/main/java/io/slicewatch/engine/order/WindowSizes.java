@@ -1,9 +1,9 @@
 package io.slicewatch.engine.order;
 
-import java.util.function.LongToDoubleFunction;
 import io.slicewatch.engine.Times;
 import java.util.BitSet;
 import java.util.function.LongPredicate;
+import java.util.function.LongToDoubleFunction;
 
 /** How much memory one inbox's windows may take, and so how long they are. */
 final class WindowSizes {
@@ -119,9 +119,9 @@ final class WindowSizes {
   }
 
   /**
-   * Returns where a window ends whose surroundings are only scanned, so that it need hardly grow with
-   * them. It does grow with those of them that the last pass had to decode. It ends at the cut if
-   * the next instant is too large.
+   * Returns where a window ends whose surroundings are only scanned, so that it need hardly grow
+   * with them. It does grow with those of them that the last pass had to decode. It ends at the cut
+   * if the next instant is too large.
    */
   long endAmongSketches(HeldView view, Cohort cohort, PassFilter filter) {
     long cutNs = cohort.cutNs();
