@@ -20,6 +20,9 @@ public interface PassFilter {
   /** Returns how many events around its last pass it had to decode. */
   long decodedAround();
 
+  /** Returns how many places in its arrays an event took in its last pass, or else 1. */
+  double matchesPerEvent();
+
   /** Returns how many hashes of such events it had to scan. */
   long scannedAround();
 

@@ -191,6 +191,11 @@ public final class PassMatches extends MatchColumns {
     allFlags = 0;
   }
 
+  /** Returns how many matches there are for each event, if that is more than one. */
+  public double perEvent() {
+    return Math.max(1, (double) size / Math.max(1, eventCount));
+  }
+
   /** Returns the size of the arrays. */
   public long memoryBytes() {
     return (long) BYTES_PER_MATCH * hashes.length + bytes.length;

@@ -1,12 +1,14 @@
 package io.slicewatch.engine.order;
 
-import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.Comparator;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How many events of each type a batch has, and their widest bounds. It stays in memory for a page
- * on disk, so a batch of many types has one entry that stands for them all.
+ * on disk, so in a batch of many types only those with the widest bounds have entries of their own,
+ * and one stands for all the others.
  */
 final class TypeTally {
   private static final int MOST_TYPES = 16;
@@ -18,25 +20,32 @@ final class TypeTally {
   private final int[] entries;
 
   TypeTally(Batch batch) {
-    int[] found = new int[MOST_TYPES * WORDS];
-    int end = 0;
+    int[] all = new int[WORDS << batch.typeBits];
     for (int event = 0; event < batch.count; event++) {
       int type = batch.type(event);
-      int at = 0;
-      while (at < end && found[at] != type) {
-        at += WORDS;
-      }
-      if (at == found.length) {
-        entries = new int[] {ANY_TYPE, batch.count, batch.mostEarlyNs, batch.mostLateNs};
-        return;
-      }
-      end = Math.max(end, at + WORDS);
-      found[at] = type;
-      found[at + 1]++;
-      found[at + 2] = Math.max(found[at + 2], batch.earlyNsAtMost(event));
-      found[at + 3] = Math.max(found[at + 3], batch.lateNsAtMost(event));
+      add(all, type * WORDS, type, 1, batch.earlyNsAtMost(event), batch.lateNsAtMost(event));
     }
-    entries = Arrays.copyOf(found, end);
+    int[] widestFirst =
+        IntStream.range(0, 1 << batch.typeBits)
+            .map(type -> type * WORDS)
+            .filter(at -> all[at + 1] > 0)
+            .boxed()
+            .sorted(Comparator.comparingLong(at -> -((long) all[at + 2] + all[at + 3])))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    entries = new int[WORDS * Math.min(widestFirst.length, MOST_TYPES + 1)];
+    for (int rank = 0; rank < widestFirst.length; rank++) {
+      int at = widestFirst[rank];
+      int type = rank < MOST_TYPES ? all[at] : ANY_TYPE;
+      add(entries, WORDS * Math.min(rank, MOST_TYPES), type, all[at + 1], all[at + 2], all[at + 3]);
+    }
+  }
+
+  private static void add(int[] to, int at, int type, int events, int earlyNs, int lateNs) {
+    to[at] = type;
+    to[at + 1] += events;
+    to[at + 2] = Math.max(to[at + 2], earlyNs);
+    to[at + 3] = Math.max(to[at + 3], lateNs);
   }
 
   /** No fewer than the events of some types, where null stands for all. */

@@ -131,12 +131,13 @@ final class WindowSizes {
     long mostEvents = Math.max(usualEvents, Math.max(neededEvents, worthEvents));
     long mostBytes =
         neededEvents <= usualEvents ? windowBytes : Math.max(windowBytes, crowdBytes / LONG_PARTS);
+    double matchesPerEvent = filter.matchesPerEvent();
     HeldView decoding = view.as(Holding.DECODED);
     LongToDoubleFunction fullness =
         ns ->
             Math.max(
                 (double) view.events(cutNs, ns) / (double) mostEvents,
-                (double) decoding.weight(cutNs, ns, 1) / (double) mostBytes);
+                matchesPerEvent * (double) decoding.weight(cutNs, ns, 1) / (double) mostBytes);
     double whole = fullness.applyAsDouble(cohort.stopNs());
     if (whole <= 1) {
       return cohort.stopNs();

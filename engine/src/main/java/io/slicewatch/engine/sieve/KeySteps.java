@@ -17,6 +17,9 @@ final class KeySteps {
   /** A key that the engine has is offered back in one pass of this many, so that few bounce. */
   private static final int RETURN_ODDS = 4;
 
+  /** A key with more events is taken to have one with the pass's worst error. */
+  private static final int MOST_WEIGHED_EVENTS = 64;
+
   final Forwarded forwarded = new Forwarded();
 
   /** The keys that went to the engine only because it had them. */
@@ -43,6 +46,9 @@ final class KeySteps {
   private int widest;
 
   private boolean hasStepped;
+
+  /** None of its events is further off. */
+  private int eventErrorNs;
 
   KeySteps(
       RingStore rings,
@@ -233,6 +239,7 @@ final class KeySteps {
   /** Steps the row for some members and returns 0, or returns members for which it cannot. */
   private long play(int head, FamilyTerms terms, int count, long members) {
     hasStepped = false;
+    eventErrorNs = count > MOST_WEIGHED_EVENTS ? times.errorNs() : window.worstErrorNs(count);
     long previousNs = Long.MIN_VALUE;
     long nextNs = Long.MAX_VALUE;
     for (int i = 0; i < count && members != 0; i++) {
@@ -242,7 +249,7 @@ final class KeySteps {
         nextNs = timeNs;
         break;
       } else if (timeNs > times.cutNs()) {
-        long refused = passDeadlines(terms, members, previousNs, timeNs, timeNs + times.errorNs());
+        long refused = passDeadlines(terms, members, previousNs, timeNs, timeNs + eventErrorNs);
         long before = row.shape.members;
         refused = refused != 0 ? refused : step(position, members);
         if (refused != 0) {
@@ -257,8 +264,9 @@ final class KeySteps {
     } else if (!terms.mayOpen && place == RingStore.NONE && row.shape.members != 0) {
       return row.shape.members;
     }
-    long byNs = Math.max(times.untilNs(), previousNs + times.errorNs());
-    return passDeadlines(terms, members, previousNs, nextNs, byNs);
+    // A lone event has been held against the old deadlines, and cannot race with one that it sets.
+    long racingNs = count > 1 ? Times.plus(previousNs, eventErrorNs) : Long.MIN_VALUE;
+    return passDeadlines(terms, members, previousNs, nextNs, racingNs);
   }
 
   private long step(int position, long members) {
@@ -276,27 +284,32 @@ final class KeySteps {
   }
 
   /**
-   * Ends the instances that are due by a time, between two of their key's events. Returns the
-   * members whose timer does more than that, or is near one of the events.
+   * Ends the instances that are due between two of their key's events, or with none to follow in the
+   * pass, by its end. Returns the members whose timer does more than that, or is near an event.
+   *
+   * @param racingNs a deadline that may be by this time is near one
    */
   private long passDeadlines(
-      FamilyTerms terms, long members, long previousNs, long nextNs, long byNs) {
-    return (row.shape.timed & members) == 0 || row.firstDeadlineNs() > byNs
+      FamilyTerms terms, long members, long previousNs, long nextNs, long racingNs) {
+    long dueNs = Math.min(nextNs, times.untilNs());
+    return (row.shape.timed & members) == 0 || row.firstDeadlineNs() > Math.max(dueNs, racingNs)
         ? 0
-        : passDue(terms, members, previousNs, nextNs, byNs);
+        : passDue(terms, members, previousNs, nextNs, racingNs);
   }
 
-  private long passDue(FamilyTerms terms, long members, long previousNs, long nextNs, long byNs) {
+  private long passDue(
+      FamilyTerms terms, long members, long previousNs, long nextNs, long racingNs) {
+    long dueNs = Math.min(nextNs, times.untilNs());
     long ended = 0;
     long refused = 0;
     for (ShapePart part : row.shape.parts) {
       long bit = members & row.shape.timed & 1L << part.member();
       long deadlineNs = row.deadlineNs(part);
       long errorNs = bit == 0 ? 0 : row.errorNs(part.entered());
-      if (bit != 0 && deadlineNs - errorNs <= byNs) {
+      if (bit != 0 && (deadlineNs <= dueNs || deadlineNs - errorNs <= racingNs)) {
         boolean isClear =
-            deadlineNs - errorNs > Times.plus(previousNs, times.errorNs())
-                && deadlineNs < nextNs - times.errorNs() - errorNs
+            deadlineNs - errorNs > Times.plus(previousNs, eventErrorNs)
+                && deadlineNs < nextNs - eventErrorNs - errorNs
                 && deadlineNs <= Math.min(times.untilNs(), times.settledNs() - errorNs)
                 && terms.family.endsSilently(part.member(), part.state());
         ended |= isClear ? bit : 0;

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.sieve;
 
+import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.order.PassMatches;
@@ -200,6 +201,15 @@ final class MatchWindow {
               || Arrays.equals(keys.bytes, keys.at, keys.at + keys.length, matches.bytes, at, end);
     }
     return areSame;
+  }
+
+  /** Returns the worst graded error among the first so many of {@link #order}. */
+  int worstErrorNs(int count) {
+    int grade = ErrorGrade.EXACT;
+    for (int i = 0; i < count; i++) {
+      grade = Math.max(grade, RowImage.grade(matches.origins[order[i]]));
+    }
+    return ErrorGrade.errorNs(grade);
   }
 
   long earliestNs(int position) {

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.sieve;
 
+import java.util.Arrays;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.order.PassMatches;
 import io.slicewatch.engine.order.SketchRun;
@@ -30,18 +31,23 @@ final class Neighbours implements Surroundings.Chooser {
   private final IntList runs;
   private final @Nullable KeyFilter deadlines;
 
-  /** Whether a timer that an event starts in the pass may also fire there. */
+  /** Whether a timer that an event starts in the pass may fire there, or near another event. */
   private final boolean hasShortTimers;
 
-  /** The slots of the family's entrances in the pass. */
+  /** The slots of the family's events in the pass. */
   private final int slots;
 
-  /** The keys of the pass's events of some slots, or null if there are none. */
-  private final Map<Integer, @Nullable KeyFilter> keysBySlots = new HashMap<>();
+  /** By slot, those of them whose order with it can matter, or -1 until that is asked. */
+  private final int[] rivalsBySlot = new int[RuleFamily.MOST_SLOTS];
 
-  private int presentSlots;
+  /** The keys of the pass's events of some slots. */
+  private final Map<Integer, KeyFilter> keysBySlots = new HashMap<>();
 
-  /** {@code runs} are those of the matches that are the family's. */
+  /**
+   * Takes the runs of the matches that are the family's.
+   *
+   * @param spanNs a timer is short if it is no longer than this
+   */
   Neighbours(
       FamilyTerms terms,
       PassTerms pass,
@@ -55,14 +61,12 @@ final class Neighbours implements Surroundings.Chooser {
     this.runs = runs;
     this.deadlines = deadlines;
     this.hasShortTimers = terms.shortestTimerNs() <= spanNs;
-    int admitted = 0;
-    for (int slot = 0; slot < RuleFamily.MOST_SLOTS; slot++) {
-      admitted |= terms.entrances[slot] == null ? 0 : 1 << slot;
-    }
-    this.slots = admitted;
+    int present = 0;
     for (int i = 0; i < runs.size(); i++) {
-      presentSlots |= 1 << slotOf(runs.get(i));
+      present |= 1 << slotOf(runs.get(i));
     }
+    this.slots = present;
+    Arrays.fill(rivalsBySlot, -1);
   }
 
   /**
@@ -92,11 +96,7 @@ final class Neighbours implements Surroundings.Chooser {
     if (members == 0) {
       return;
     }
-    int rivals =
-        hasShortTimers
-            ? slots
-            : terms.racingMembers.rivalSlots(run.entrance.slot, slots, terms.active);
-    KeyFilter keys = keysOf(rivals & presentSlots);
+    KeyFilter keys = keysOf(rivalsOf(run.entrance.slot));
     if (keys != null) {
       keys.mark(run.own(), run.count(), marks);
     }
@@ -107,6 +107,14 @@ final class Neighbours implements Surroundings.Chooser {
       terms.markBusyParents(run, marks);
     }
     terms.markHeld(members, run, marks);
+  }
+
+  private int rivalsOf(int slot) {
+    if (rivalsBySlot[slot] < 0) {
+      rivalsBySlot[slot] =
+          hasShortTimers ? slots : terms.racingMembers.rivalSlots(slot, slots, terms.active);
+    }
+    return rivalsBySlot[slot];
   }
 
   private @Nullable KeyFilter keysOf(int some) {

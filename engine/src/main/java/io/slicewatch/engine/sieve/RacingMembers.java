@@ -60,9 +60,10 @@ final class RacingMembers {
 
   /** Returns those of some slots whose order with one of them may matter to some members. */
   int rivalSlots(int slot, int slots, long members) {
-    PairTable table = table(slots, members);
     int rivals = 0;
     for (int rest = slots; rest != 0; rest &= rest - 1) {
+      // Two sums are rivals only beside a third event that reads their total, and is itself one.
+      PairTable table = table(1 << slot | Integer.lowestOneBit(rest), members);
       int cell = Integer.numberOfTrailingZeros(rest) * SLOTS + slot;
       boolean matters = ((table.ordered[cell] | table.timed[cell]) & members) != 0;
       rivals |= matters ? Integer.lowestOneBit(rest) : 0;

@@ -71,6 +71,7 @@ public final class Sieve implements PassFilter {
   private @Nullable Program program;
   private int passes;
   private int smallPasses;
+  private double matchesPerEvent = 1;
 
   /** Stands in front of an engine and its rings. */
   public Sieve(EngineCore engine, Races races, RingStore rings) {
@@ -143,6 +144,7 @@ public final class Sieve implements PassFilter {
     busy.andNot(rules);
     long untilNs = new SievePass(this, shortened(pass, rules), passes++).take(rules);
     smallPasses = 4L * window.matches.size < window.matches.hashes.length ? smallPasses + 1 : 0;
+    matchesPerEvent = window.matches.size > 0 ? window.matches.perEvent() : matchesPerEvent;
     window.matches.clear();
     surroundings.endPass();
     if (smallPasses == SMALL_PASSES) {
@@ -206,6 +208,11 @@ public final class Sieve implements PassFilter {
   boolean canSieve(int rule) {
     RuleFamily family = rings.families().of(rule);
     return family != null && !terms(family).wantsEveryEvent(rings.families().member(rule));
+  }
+
+  @Override
+  public double matchesPerEvent() {
+    return matchesPerEvent;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import io.slicewatch.wire.Varints;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,15 +39,19 @@ final class SketchesTest {
       Program.of(
           RuleSet.compile(
               """
-              event hold(account: key, hold: key) event capture(account: key, hold: key)
-              event audit(account: key, hold: key) event note(account: key, hold: key)
+              event hold(account: key, hold: key, n: int)
+              event capture(account: key, hold: key, n: int)
+              event audit(account: key, hold: key, n: int)
+              event note(account: key, hold: key, n: int)
               rule once per hold {
                 state start { on hold -> open }
                 state open  { on hold fail "again"  on capture -> done  after 1h -> done }
               }
               rule total per account {
                 var holds: int = 0
-                state start { on hold set holds = holds + 1  on audit set holds = 0 }
+                state start { on hold if holds + n > 9000000 set holds = holds + n fail "many"
+                              on hold set holds = holds + n
+                              on audit if holds != 7 set holds = 0 }
               }
               rule notes per account { expect note at most 2 times in any 1h }
               """));
@@ -121,9 +126,10 @@ final class SketchesTest {
     for (int i = 1; i <= EVENTS; i++) {
       String account = i % 2 == 0 ? "hot" : "a" + (i % 5000 + i / 10_000 * 5000);
       ByteBuffer keys = ByteBuffer.allocate(64).put(Keys.pack(account)).put(Keys.pack("h" + i));
+      int end = Varints.writeSigned(1 + i % 3, keys.array(), keys.position());
       int type = PROGRAM.typesNamed(types.apply(i)).getFirst().index();
       long timeNs = START_NS + i * APART_NS;
-      router.route(type, 0, timeNs, 0, i % 3 / 2, i, keys.array(), 0, keys.position(), -1);
+      router.route(type, 0, timeNs, 0, i % 3 / 2, i, keys.array(), 0, end, -1);
       if (i % 1000 == 0) {
         inbox.add(0, i, requireNonNull(router.take(0)));
         router.clear();

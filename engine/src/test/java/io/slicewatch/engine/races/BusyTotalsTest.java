@@ -79,6 +79,9 @@ final class BusyTotalsTest {
     assertThat(verdicts(program, events, entryEvents, true))
         .as("limit %d in%n%s", limit, text)
         .containsExactlyInAnyOrderElementsOf(verdicts(program, events, entryEvents, false));
+    assertThat(verdictsInBacklog(program, events, seed, true))
+        .as("limit %d in%n%s", limit, text)
+        .containsExactlyInAnyOrderElementsOf(verdictsInBacklog(program, events, seed, false));
   }
 
   private static String rule(String name, SplittableRandom random) {
@@ -128,6 +131,18 @@ final class BusyTotalsTest {
     }
     return TraceEvent.inTraceOrder(events).stream()
         .map(event -> new Stamped(event, errorNs, errorNs, Tags.NONE))
+        .toList();
+  }
+
+  private static List<String> verdictsInBacklog(
+      Program program, List<Stamped> events, int seed, boolean hasSieve) {
+    long endNs = events.getLast().timeNs() + 2_000 * TICK_NS;
+    return new RacingShards(program, events, endNs, 16)
+        .sieving(hasSieve)
+        .inBacklog(new SplittableRandom(seed), (3 + seed % 20) * TICK_NS)
+        .verdicts
+        .stream()
+        .map(Verdict::toJson)
         .toList();
   }
 
