@@ -145,7 +145,7 @@ final class RingEvictor {
     while (!leaving.isEmpty() && leaving.getFirst().writing.isDone()) {
       finish(leaving.removeFirst());
     }
-    boolean hasMany = longLivedRows() > KEPT_LONG_LIVED_ROWS;
+    boolean hasMany = hasManyLongLivedRows();
     if (!isFull && !hasMany && !budget().isNearlyFull()) {
       sparableBytes = 0;
       sparableRows = 0;
@@ -191,12 +191,15 @@ final class RingEvictor {
     return sparableRows;
   }
 
-  private long longLivedRows() {
-    long rows = 0;
+  /** Each of a family's keys must ask its tiles, so those must make checkpoints a good deal smaller. */
+  private boolean hasManyLongLivedRows() {
+    long all = 0;
+    long longLived = 0;
     for (RowRing ring : store.rings) {
-      rows += ring.longestTimerNs >= LONG_LIFE_NS ? ring.rows : 0;
+      all += ring.rows;
+      longLived += ring.longestTimerNs >= LONG_LIFE_NS ? ring.rows : 0;
     }
-    return rows;
+    return longLived > Math.max(KEPT_LONG_LIVED_ROWS, all / 4);
   }
 
   private void survey() {

@@ -34,6 +34,30 @@ class RingEvictorTest {
   }
 
   @Test
+  void idleTotalsStayWhileThereIsRoomAndTheyAreFewBesideOtherRows() {
+    String total = HoldRings.OTHERS.substring(HoldRings.OTHERS.indexOf("rule total"));
+    try (HoldRings holds = new HoldRings(SETTLED.replace("30s", "5m") + total, true)) {
+      holds.spelling = Long::toString;
+      holds.engine.limitMemory(new MemoryBudget(1L << 30), new HeapTileFiles().newFolder());
+      for (int hold = 0; hold < 2_000_000; hold++) {
+        holds.step("hold", Math.max(0, hold - 1_400_000), hold);
+        if (hold % 100_000 == 0) {
+          holds.advance(SECOND);
+        }
+      }
+      for (int second = 0; second < 120; second++) {
+        holds.advance(SECOND);
+      }
+      assertThat(holds.engine.tileBytes()).isZero();
+
+      for (int second = 0; second < 200; second++) {
+        holds.advance(SECOND);
+      }
+      assertThat(holds.engine.tileBytes()).isPositive();
+    }
+  }
+
+  @Test
   void settledHoldsLeaveAtOnceSoThatOpenOnesCanStay() {
     MemoryBudget budget = new MemoryBudget(8 * MIB);
     try (HoldRings holds = new HoldRings(PILE_UP, true)) {
