@@ -191,7 +191,9 @@ final class RingEvictor {
     return sparableRows;
   }
 
-  /** Each of a family's keys must ask its tiles, so those must make checkpoints a good deal smaller. */
+  /**
+   * Each of a family's keys must ask its tiles, so those must make checkpoints a good deal smaller.
+   */
   private boolean hasManyLongLivedRows() {
     long all = 0;
     long longLived = 0;
