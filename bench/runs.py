@@ -25,6 +25,28 @@ def ask(path):
     return {}
 
 
+def add_java_options(*options):
+    """For the nodes and the load of the runs that follow."""
+    os.environ["SLICEWATCH_JAVA_OPTS"] = " ".join([os.getenv("SLICEWATCH_JAVA_OPTS", ""), *options])
+
+
+def logging_pauses(folder):
+    return f"-Xlog:async -Xlog:safepoint:file={folder}/%p.pauses:timemillis"
+
+
+def print_pauses(folder, nodes, start, end):
+    """Prints the longest times for which the JVMs of the nodes, and of the load, stood still."""
+    pauses = {"nodes": [], "load": []}
+    for file in pathlib.Path(folder).glob("*.pauses"):
+        for at, total_ns in re.findall(r"\[(\d+)ms].*Total: (\d+) ns", file.read_text()):
+            if start < int(at) < end:
+                whose = "nodes" if int(file.stem) in nodes else "load"
+                pauses[whose].append((int(total_ns) / 1e6, (int(at) - start) / 1000))
+    for whose, each in pauses.items():
+        longest = (f"{ms:.0f} at {at:.1f} s" for ms, at in sorted(each, reverse=True)[:4])
+        print(f" longest pauses of the {whose}:", ", ".join(longest))
+
+
 class Run:
     """One run on a fresh cluster. Leaving its `with` ends the nodes and the load."""
 

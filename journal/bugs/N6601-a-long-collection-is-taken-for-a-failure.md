@@ -1,14 +1,19 @@
-# N6601: in a backlog, a long garbage collection is taken for a node's failure
+# N6601: in a backlog, a long garbage collection was taken for a node's failure
 
-State: open
+State: fixed
 
 **Found by** a model, at 2M events/s on four nodes of three cores and 16 GiB.
 
-**How it shows.** Some seconds into a catch-up, all of one node's lanes move, "because the other copy is silent". Their 10,000 sources connect again, and the catch-up loses up to 10 s. No verdict is known to be affected.
+**How it showed.** Some seconds into a catch-up, all of one node's lanes moved, "because the other copy is silent". Their 10,000 sources connected again, and the catch-up lost up to 10 s. No verdict is known to have been affected.
 
-**Cause.** A backlog fills the inboxes and the feeds' queues, whose contents live for seconds. With 2.9 GB of a heap of 4 GB in use, a mixed collection on two threads took 840 ms, and a log fails over after 700 ms of silence.
-Only one run kept both logs, and their times were matched by hand. Others had the same count of new hellos, and two of those a peak in the collector's CPU.
+**Cause.** With 2.9 GB of a heap of 4 GB in use, a collection took 840 ms, and a log fails over after 700 ms of silence. It was not the copying that took so long. The heap starts at 60% of its limit, and `HeapWarmUp` could give memory only to that part.
+A backlog made the heap grow, and the collector was the first to touch the rest, in its pause. One such pause of 220 ms had 0.03 s of user time and 0.37 s of the kernel's.
 
-**Tried.** Shorter blocks of a backlog. No lane moved after the pause in the four runs with them, but the run above was a cold start with them. More collector threads, and more patience while a lane has a backlog, were not tried.
+**Fix.** A node that warms its heap first has it grow to its limit. And while a lane's shards are over 5 s behind, its two copies wait 1.4 s for each other. A process that has ended is noticed as soon as before.
+[Lanes in a backlog](../lanes-in-a-backlog.md#the-collector) has the figures.
 
-**Test.** The simulator has no collector, so `BacklogTest.aNodesShortPauseInACatchUpMovesNoLane` pauses a node for that long. It is expected to fail.
+**Test.** `HeapWarmUpTest.theCollectorHasNothingLeftToClaimInABacklog`, and `BacklogTest.aNodesShortPauseInACatchUpMovesNoLane`.
+
+**Cost.** Such a node has a tenth of its `--memory` more resident from its start. A node that loses power or its network in a backlog is replaced 0.7 s later. The longer wait needs a new message, and so level 4.
+
+**Left.** Nodes of under 8 GiB that share a machine warm none of their heap.

@@ -705,7 +705,7 @@ read only by its author.
 | [N6953](N6953-twins-list-lost-entries-differently.md) | open | twins list different gaps for one suspect after a lane has lost entries |
 | [N6954](N6954-scout-forgets-a-newer-event.md) | fixed | the scout forgot an event, and reported a false violation |
 | [N6600](N6600-a-stopped-feed-rests-for-half-of-the-stop.md) | fixed | after a pause of 60 s, checking stood still for 30 s more |
-| [N6601](N6601-a-long-collection-is-taken-for-a-failure.md) | open | in a backlog, a long garbage collection is taken for a node's failure |
+| [N6601](N6601-a-long-collection-is-taken-for-a-failure.md) | fixed | in a backlog, a long garbage collection was taken for a node's failure |
 | [N6602](N6602-a-lane-moves-in-a-cold-start.md) | open | a new cluster may move a lane in the first seconds of its load |
 | [N6751](N6751-handshakes-hold-every-rule.md) | fixed | a new backup's handshakes held every rule for seconds |
 | [N6752](N6752-slow-machines-skip-their-rehearsal.md) | fixed | the slowest machines skipped their rehearsal |
@@ -828,3 +828,4 @@ read only by its author.
 | [N5952](N5952-posts-use-only-founding-lanes.md) | partly fixed | posts and bridges use only the lanes that a cluster began with |
 | [N7022](N7022-a-clients-first-short-wait-is-a-gap.md) | open | a client's first stated wait of half a second to a second is a gap for its own keys |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
+| [N8050](N8050-a-quiet-source-holds-up-each-round.md) | fixed | a quiet source held up each round of a backlog |
