@@ -1,5 +1,6 @@
 package io.slicewatch.bench;
 
+import io.slicewatch.emitter.CausalTag;
 import io.slicewatch.emitter.EmitStatus;
 import io.slicewatch.emitter.EmitterStats;
 import io.slicewatch.emitter.Event;
@@ -119,6 +120,12 @@ final class EmitterSource implements LoadSource {
     boolean kept = (afterNs == 0 ? filled : filled.after(afterNs)).emit() == EmitStatus.BUFFERED;
     current.kept += kept ? 1 : 0;
     return kept;
+  }
+
+  @Override
+  public boolean emit(String afterTag) {
+    event = Objects.requireNonNull(event).after(afterTag);
+    return emit(CausalTag.NONE);
   }
 
   @Override

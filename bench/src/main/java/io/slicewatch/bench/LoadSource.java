@@ -1,5 +1,6 @@
 package io.slicewatch.bench;
 
+import io.slicewatch.emitter.CausalTag;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterStats;
 import io.slicewatch.emitter.Event;
@@ -26,6 +27,11 @@ public interface LoadSource {
 
   /** Emits the event after a causal tag, or 0, and tells whether it was kept. */
   boolean emit(long afterNs);
+
+  /** The same for a tag's text, which may be empty. Only that keeps its proof at any age. */
+  default boolean emit(String afterTag) {
+    return emit(CausalTag.parse(afterTag));
+  }
 
   long tag();
 

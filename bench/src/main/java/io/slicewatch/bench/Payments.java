@@ -3,6 +3,7 @@ package io.slicewatch.bench;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Emits Tallyfin's events for one player. Each method returns a causal tag for its event. */
 final class Payments {
@@ -19,7 +20,10 @@ final class Payments {
   private long emitted;
   private long dropped;
   private long latestNs;
-  private boolean timesNext;
+
+  /** The tag that the next event follows, if that one is timed. */
+  private @Nullable String timedAfter;
+
   private long earliestNs;
 
   Payments(
@@ -75,9 +79,9 @@ final class Payments {
     return deadlineNs - timeNs < SAFE_SPACING_NS;
   }
 
-  /** Plays one event, and tells when it was by the clock of its own source. */
-  EffectiveTime timed(LongSupplier event) {
-    timesNext = true;
+  /** Plays one event after a tag, and tells when it was by the clock of its own source. */
+  EffectiveTime timed(String afterTag, LongSupplier event) {
+    timedAfter = afterTag;
     long tag = event.getAsLong();
     return new EffectiveTime(earliestNs, tag);
   }
@@ -175,13 +179,16 @@ final class Payments {
   private long emit(LoadSource event, long afterNs) {
     emitted++;
     ProducerClock clock = fleet.clock;
-    if (timesNext) {
+    String afterTag = timedAfter;
+    if (afterTag != null) {
       earliestNs = clock == null ? event.clusterTimeNs() : clusterTimeNs();
-      timesNext = false;
+      timedAfter = null;
     }
-    if (!(clock == null ? event.emit(afterNs) : clock.emit(event))) {
-      dropped++;
-    }
+    boolean isKept =
+        clock != null
+            ? clock.emit(event)
+            : afterTag != null ? event.emit(afterTag) : event.emit(afterNs);
+    dropped += isKept ? 0 : 1;
     long timeNs = event.tag();
     latestNs = Math.max(latestNs, timeNs);
     return timeNs;

@@ -203,7 +203,7 @@ final class ShapePlayer implements LoadPlayer {
   private String emit(ShapeStep step, long story, String after) {
     LoadSource source = sourceOf(step, story);
     emitted++;
-    dropped += step.fill(source, story).emit(CausalTag.parse(after)) ? 0 : 1;
+    dropped += step.fill(source, story).emit(after) ? 0 : 1;
     long tag = source.tag();
     latestNs = Math.max(latestNs, tag);
     return traffic.tagged() ? CausalTag.format(tag) : "";

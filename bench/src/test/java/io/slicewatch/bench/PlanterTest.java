@@ -39,6 +39,7 @@ class PlanterTest {
       Sent last = lastSteps.get(account);
       if (last != null) {
         assertThat(event.after()).as("%s after %s", event, last).isEqualTo(last.tag());
+        assertThat(event.isText()).as("only a tag's text keeps its proof").isTrue();
         followers++;
       }
       if (event.type().equals("close") || (last != null && !event.type().equals("release"))) {

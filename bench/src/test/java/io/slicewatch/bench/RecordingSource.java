@@ -1,5 +1,6 @@
 package io.slicewatch.bench;
 
+import io.slicewatch.emitter.CausalTag;
 import io.slicewatch.emitter.EmitterStats;
 import io.slicewatch.emitter.EventType;
 import java.util.HashMap;
@@ -11,7 +12,7 @@ import java.util.function.LongSupplier;
 /** A source that hands its events to a test. */
 final class RecordingSource implements LoadSource {
   /** An event, with the tag that it carried and the one that its emitter gave after it. */
-  record Sent(String type, Map<String, String> keys, long after, long tag) {}
+  record Sent(String type, Map<String, String> keys, long after, boolean isText, long tag) {}
 
   private final LongSupplier clockNs;
   private final Consumer<Sent> sent;
@@ -48,7 +49,13 @@ final class RecordingSource implements LoadSource {
 
   @Override
   public boolean emit(long afterNs) {
-    sent.accept(new Sent(type, keys, afterNs, tag()));
+    sent.accept(new Sent(type, keys, afterNs, false, tag()));
+    return true;
+  }
+
+  @Override
+  public boolean emit(String afterTag) {
+    sent.accept(new Sent(type, keys, CausalTag.parse(afterTag), true, tag()));
     return true;
   }
 

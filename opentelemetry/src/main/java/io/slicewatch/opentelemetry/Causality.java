@@ -50,7 +50,12 @@ public final class Causality {
    * service that emits nothing for a request still passes on the order that it was given.
    */
   public Context carry(Context context) {
-    long tag = emitter.tagAfter(tagOf(context));
+    long received = CausalTag.parse(tagOf(context));
+    long tag = emitter.tagAfter(received);
+    if (tag == received && tag != CausalTag.NONE) {
+      // Its number has no proof if this process has had many tags since it was made.
+      return context;
+    }
     return context.with(
         Baggage.fromContext(context).toBuilder().put(BAGGAGE_KEY, CausalTag.format(tag)).build());
   }
@@ -77,7 +82,7 @@ public final class Causality {
     };
   }
 
-  private static long tagOf(Context context) {
-    return CausalTag.parse(Baggage.fromContext(context).getEntryValue(BAGGAGE_KEY));
+  private static @Nullable String tagOf(Context context) {
+    return Baggage.fromContext(context).getEntryValue(BAGGAGE_KEY);
   }
 }
