@@ -71,8 +71,12 @@ final class OldHolds {
   private void violate(long hold, long slotNs) {
     boolean repeats = random.nextBoolean();
     EffectiveTime time =
-        payments.timed("", () ->
-            repeats ? payments.imported(hold) : payments.review(hold, Payments.amountOf(hold) + 1));
+        payments.timed(
+            "",
+            () ->
+                repeats
+                    ? payments.imported(hold)
+                    : payments.review(hold, Payments.amountOf(hold) + 1));
     Expectations.Identity identity =
         new Expectations.Identity(
             (repeats ? "hold_is_unique" : "hold_is_reviewed") + Workload.SUFFIX,
