@@ -705,6 +705,8 @@ read only by its author.
 | [N6953](N6953-twins-list-lost-entries-differently.md) | open | twins list different gaps for one suspect after a lane has lost entries |
 | [N6954](N6954-scout-forgets-a-newer-event.md) | fixed | the scout forgot an event, and reported a false violation |
 | [N6600](N6600-a-stopped-feed-rests-for-half-of-the-stop.md) | fixed | after a pause of 60 s, checking stood still for 30 s more |
+| [N6601](N6601-a-long-collection-is-taken-for-a-failure.md) | fixed | in a backlog, a long garbage collection was taken for a node's failure |
+| [N6602](N6602-a-lane-moves-in-a-cold-start.md) | open | a new cluster may move a lane in the first seconds of its load |
 | [N6601](N6601-a-long-collection-is-taken-for-a-failure.md) | open | in a backlog, a long garbage collection is taken for a node's failure |
 | [N6602](N6602-a-lane-moves-in-a-cold-start.md) | fixed | a new cluster may move a lane in the first seconds of its load |
 | [N6751](N6751-handshakes-hold-every-rule.md) | fixed | a new backup's handshakes held every rule for seconds |
@@ -830,3 +832,4 @@ read only by its author.
 | [N8100](N8100-a-busy-node-lost-its-lanes.md) | fixed | a node that was only busy lost its lanes, which made a short trouble long |
 | [N8101](N8101-memory-kept-work-on-a-starved-node.md) | fixed | with a large state, a node that stayed short of CPU was not relieved |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
+| [N8050](N8050-a-quiet-source-holds-up-each-round.md) | fixed | a quiet source held up each round of a backlog |
