@@ -1,8 +1,8 @@
 package io.slicewatch.engine.order;
 
-import java.util.stream.IntStream;
-import java.util.Comparator;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -284,8 +284,8 @@ final class KeySteps {
   }
 
   /**
-   * Ends the instances that are due between two of their key's events, or with none to follow in the
-   * pass, by its end. Returns the members whose timer does more than that, or is near an event.
+   * Ends the instances that are due between two of their key's events, or with none to follow in
+   * the pass, by its end. Returns the members whose timer does more than that, or is near an event.
    *
    * @param racingNs a deadline that may be by this time is near one
    */

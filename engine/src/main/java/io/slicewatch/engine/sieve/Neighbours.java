@@ -1,12 +1,12 @@
 package io.slicewatch.engine.sieve;
 
-import java.util.Arrays;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.order.PassMatches;
 import io.slicewatch.engine.order.SketchRun;
 import io.slicewatch.engine.order.Surroundings;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.rings.RingStore;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.engine.sieve.Sieve;
@@ -13,7 +14,6 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Tags;
-import io.slicewatch.engine.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,8 +48,9 @@ final class OneWideEventTest {
   private void run(String body, String wideType) {
     String others =
         IntStream.range(0, RARE_TYPES)
-            .mapToObj(
-                i -> "event rare%1$d(k: key) rule r%1$d per k { expect rare%1$d at most once in any 1h }".formatted(i))
+            .mapToObj(i ->
+                "event rare%1$d(k: key) rule r%1$d per k { expect rare%1$d at most once in any 1h }"
+                    .formatted(i))
             .collect(joining("\n"));
     Program program =
         Program.of(RuleSet.compile("event busy(k: key) rule a per k { " + body + " }\n" + others));

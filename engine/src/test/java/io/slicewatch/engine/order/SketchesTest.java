@@ -1,6 +1,5 @@
 package io.slicewatch.engine.order;
 
-import io.slicewatch.wire.Varints;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Tags;
+import io.slicewatch.wire.Varints;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;

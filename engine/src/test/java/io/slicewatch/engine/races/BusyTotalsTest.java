@@ -138,12 +138,12 @@ final class BusyTotalsTest {
       Program program, List<Stamped> events, int seed, boolean hasSieve) {
     long endNs = events.getLast().timeNs() + 2_000 * TICK_NS;
     return new RacingShards(program, events, endNs, 16)
-        .sieving(hasSieve)
-        .inBacklog(new SplittableRandom(seed), (3 + seed % 20) * TICK_NS)
-        .verdicts
-        .stream()
-        .map(Verdict::toJson)
-        .toList();
+            .sieving(hasSieve)
+            .inBacklog(new SplittableRandom(seed), (3 + seed % 20) * TICK_NS)
+            .verdicts
+            .stream()
+            .map(Verdict::toJson)
+            .toList();
   }
 
   private static List<String> verdicts(
