@@ -89,11 +89,12 @@ Forty seeds that strike their faults while shards are behind passed.
 | Letting a paused twin trail by three minutes more than its leader's first lag | A review by another model found that it broke the promise of three minutes, and could take a failover past the lanes' ten |
 | Taking only from the very slowest lane while full | Three times the spills on the smallest nodes, in the table above |
 | Taking nothing beyond 3 s of the cut while a spill is worked off | It changed no count, since a full copy with work already takes nothing |
-| Wrong guess: that the feeds' queues made collections long | Pauses were 10 to 140 ms while a backlog was judged |
+| Wrong guess: that the feeds' queues made collections long | Pauses were 10 to 140 ms while a backlog was judged, in two runs. One of about 700 ms in a third was not traced |
 
 ## What stands in the way
 
 - **Leaders are counted, not weighed.** Seven like ranges on four nodes leave three nodes with 2 and one with 1, so the busiest has 14% more than the mean. The map has no loads, and the controller would have to choose.
 - **One key.** The hot account alone takes about 0.14 of a core in a backlog at 2M events/s, by the difference between ranges. That allows 7 times the load.
 - **A chosen twin that hears no lane** holds up every range until its twin wakes, 8 to 10 s after the stall.
-- **A kill in a catch-up** goes back to where the twin paused, by three minutes at most. Running twins meanwhile would cost about a third of the pace.
+- **A kill in a catch-up** goes back to where the twin paused, by three minutes at most. Running twins meanwhile would cost about a third of the pace, by their share of the CPU.
+- **A rule that works off a long spill holds up the copy's other rules,** once the inbox is full. In the simulator, with 60 s spilled on a disk that takes 25 ms a read, that lasted 5 s. It is the same whether or not a late copy may spill while it has work.
