@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -17,20 +16,11 @@ public final class Sockets {
   /** How long a closing connection waits for a client that does not read. */
   static final int LAST_WRITE_SECONDS = 5;
 
-  private static final int TCP_ESTABLISHED = 1;
-
   private Sockets() {}
 
   /** Closes at once, dropping what has not been written. */
   public static void abort(Channel channel) {
     channel.close();
-  }
-
-  /** Whether the other end has closed, behind whatever is still to be read. False if unknown. */
-  static boolean hasPeerClosed(Channel channel) {
-    return channel instanceof EpollSocketChannel socket
-        && socket.isOpen()
-        && socket.tcpInfo().state() != TCP_ESTABLISHED;
   }
 
   /** Queues bytes for the next flush. A failure closes the channel. */

@@ -120,38 +120,6 @@ class PortTest {
   }
 
   @Test
-  void aStandbyCallThatWasGivenUpInTheQueueReachesNoLane() throws Exception {
-    assumeThat(Epoll.isAvailable()).isTrue();
-    int standby = Protocol.standbyFor(LANE);
-    Semaphore accepted = new Semaphore(0);
-    ClientListener counting =
-        client -> {
-          accepted.release();
-          return echoing("standby").accept(client);
-        };
-    node.spawnEcho(Address.log(0, LANE + 1), context -> context.listen(standby, counting));
-    Semaphore free = new Semaphore(0);
-    node.port
-        .loop()
-        .execute(() -> {
-          entered.release();
-          free.acquireUninterruptibly();
-        });
-    entered.acquire();
-    try (Socket givenUp = node.connect()) {
-      givenUp.getOutputStream().write(Protocol.preamble(standby));
-    }
-
-    try (Socket kept = node.connect()) {
-      kept.getOutputStream().write(Protocol.preamble(standby));
-      free.release();
-      kept.getOutputStream().write(frame(new byte[5]));
-      assertThat(readFrame(kept)).hasSize(5);
-    }
-    assertThat(accepted.availablePermits()).isOne();
-  }
-
-  @Test
   void aFrameThatWaitedForABusyLaneSaysSoAndNeverOverstatesIt() throws Exception {
     BlockingQueue<Long> waitsNs = new LinkedBlockingQueue<>();
     Semaphore free = new Semaphore(0);
