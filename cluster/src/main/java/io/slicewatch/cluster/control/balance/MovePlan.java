@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +84,8 @@ public final class MovePlan {
         map.lanes().size() + (int) ids.stream().filter(id -> id != LogChain.VERDICTS).count();
     LaneNodes laneNodes = map.isLarge() ? new LaneNodes(this, lanes) : null;
     for (int id : ids) {
-      Optional<List<Integer>> chosen = laneNodes == null ? Optional.empty() : laneNodes.place(id);
+      Optional<List<Integer>> chosen =
+          laneNodes == null ? new LogSpreader(this).place(id) : laneNodes.place(id);
       List<Integer> pair = chosen.or(() -> cheapestPair(id)).orElse(null);
       if (pair == null) {
         return;
@@ -145,6 +147,12 @@ public final class MovePlan {
             && range.copies().stream().anyMatch(twin -> twin.live() && map.isUp(twin.node())));
   }
 
+  /** Whether a log that is in use may be moved to even the nodes out. */
+  boolean paysToMove(LogChain log) {
+    return loads.allowance() != Loads.Allowance.NONE
+        && loads.payback().paysToMove(loads.ofLog(log.id()), member(log.primary().node()));
+  }
+
   /** Whether no step is under way. */
   boolean isAtRest() {
     return touched.isEmpty() && lingering.isEmpty();
@@ -187,6 +195,15 @@ public final class MovePlan {
             && cost.rise(free, weight) <= least + DETOUR * Math.abs(least)
         ? free
         : null;
+  }
+
+  /** The cheapest of the nodes that are least full by some count, and trusted if any is. */
+  Optional<Member> emptiest(Weight weight, int twin, ToDoubleFunction<Member> fill) {
+    return nodes.stream()
+        .filter(node -> canPair(node.id(), twin))
+        .min(Comparator.comparing((Member node) -> !isTrusted(node)).thenComparingDouble(fill))
+        .map(least ->
+            cheapest(weight, twin, node -> fill.applyAsDouble(node) <= fill.applyAsDouble(least)));
   }
 
   @Nullable Member cheapest(Weight weight, int twin, Predicate<Member> allowed) {
@@ -294,6 +311,27 @@ public final class MovePlan {
     }
     pieces.sort(Comparator.comparingDouble(piece -> -piece.weight.cores()));
     replace(List.of(range), pieces);
+  }
+
+  /**
+   * Replaces all ranges, if there are any yet, by this many of one width. They have no work, and so
+   * are dealt out by cores. In a large cluster they keep off the nodes with lanes instead.
+   */
+  void cutEvenly(List<Range> all, int count) {
+    all.forEach(range -> range.copies().forEach(this::letGo));
+    twinsByNode.clear();
+    Weight idle = Weight.ofCopy(0, 0);
+    Map<Integer, Integer> dealt = new HashMap<>();
+    ToDoubleFunction<Member> fill = node -> (dealt.getOrDefault(node.id(), 0) + 1.0) / node.cores();
+    for (int i = 0; i < count; i++) {
+      int twin = NOBODY;
+      for (int copy = 0; copy < 2; copy++) {
+        int home = emptiest(idle, twin, map.isLarge() ? _ -> 0 : fill).orElseThrow().id();
+        addCopy(PositionRange.part(i, count), idle, home, twin, all.isEmpty());
+        dealt.merge(home, 1, Integer::sum);
+        twin = home;
+      }
+    }
   }
 
   /** A shard checks a rule for all its positions or for none, so a merge must not spread that. */
