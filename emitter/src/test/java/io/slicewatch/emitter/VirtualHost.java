@@ -32,6 +32,10 @@ final class VirtualHost implements Platform {
   final Set<String> silent = new HashSet<>();
 
   long hopNs = 200_000;
+
+  /** How long replies wait for a busy sender. */
+  long unreadNs;
+
   long lastKnownTimeNs = Long.MAX_VALUE;
   int laneConnections;
   int directoryConnections;
@@ -253,17 +257,17 @@ final class VirtualHost implements Platform {
     @Override
     public void send(byte[] payload, int offset, int length) {
       byte[] bytes = Arrays.copyOfRange(payload, offset, offset + length);
-      carry(() -> far.answer(bytes).forEach(this::reply));
+      carry(hopNs, () -> far.answer(bytes).forEach(this::reply));
     }
 
     private void reply(Reply reply) {
       byte[] bytes = reply.encode();
-      carry(() -> listener.frame(bytes, 0, bytes.length));
+      carry(hopNs + unreadNs, () -> listener.frame(bytes, 0, bytes.length));
     }
 
-    private void carry(Runnable arrival) {
+    private void carry(long delayNs, Runnable arrival) {
       schedule(
-          hopNs,
+          delayNs,
           () -> {
             broken |= isQueued || silent.contains(node);
             if (!broken) {

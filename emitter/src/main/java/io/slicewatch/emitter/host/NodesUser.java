@@ -2,8 +2,12 @@ package io.slicewatch.emitter.host;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /**
  * The user whose listeners a client without credentials takes for its cluster's nodes. While a node
@@ -17,6 +21,13 @@ public final class NodesUser {
   private static final int ROOT = 0;
   private static final OptionalInt SELF = ProcSockets.ownUser();
 
+  /** After this long, a port that is reached without a listener may have become a forwarded one. */
+  private static final long JUST_GONE_NS = 2_000_000_000L;
+
+  // Only the sender's thread uses these two.
+  private final Set<InetSocketAddress> listening = new HashSet<>();
+  private final Map<InetSocketAddress, Long> goneSinceNs = new HashMap<>();
+
   private final List<String> addresses;
   private volatile OptionalInt known = OptionalInt.empty();
 
@@ -26,7 +37,30 @@ public final class NodesUser {
 
   /** Refuses a stranger, and otherwise gives what to run if a node answers at the address. */
   public Runnable admit(InetSocketAddress address) throws IOException {
-    OptionalInt owner = ownerOf(address);
+    return admit(address, ownerOf(address));
+  }
+
+  /**
+   * The same for a connection that has just been made. A node that is killed takes connections until
+   * its listener closes, so a crowd that calls it again makes some whose listener is gone by now.
+   * Those are refused unseen, since the search for an owner would stop the sender for seconds.
+   */
+  Runnable admitConnected(InetSocketAddress address, long nowNs) throws IOException {
+    OptionalInt listener = isLocal(address) ? ProcSockets.listenerAt(address) : OptionalInt.empty();
+    if (listener.isPresent()) {
+      listening.add(address);
+      return admit(address, listener);
+    }
+    if (listening.remove(address)) {
+      goneSinceNs.put(address, nowNs);
+    }
+    if (nowNs - goneSinceNs.getOrDefault(address, nowNs - JUST_GONE_NS) < JUST_GONE_NS) {
+      throw new IOException("the node has stopped listening");
+    }
+    return admit(address);
+  }
+
+  private Runnable admit(InetSocketAddress address, OptionalInt owner) throws IOException {
     if (!isTrusted(owner) && (known.isPresent() ? !owner.equals(known) : hasTrustedNode())) {
       throw new IOException(
           "user "
@@ -62,7 +96,10 @@ public final class NodesUser {
   }
 
   private static OptionalInt ownerOf(InetSocketAddress address) {
-    boolean isLocal = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
-    return isLocal && SELF.isPresent() ? ProcSockets.ownerOfPort(address) : OptionalInt.empty();
+    return isLocal(address) ? ProcSockets.ownerOfPort(address) : OptionalInt.empty();
+  }
+
+  private static boolean isLocal(InetSocketAddress address) {
+    return !address.isUnresolved() && address.getAddress().isLoopbackAddress() && SELF.isPresent();
   }
 }

@@ -43,16 +43,26 @@ public final class ProcSockets {
     return search(line -> line.contains(ends) || line.contains(longEnds), line -> true, 8192);
   }
 
-  /** Who listens at an address, or else holds a connection that was accepted there. */
+  /** Who listens at an address. */
+  static OptionalInt listenerAt(InetSocketAddress address) {
+    return search(isAt(address), line -> line.contains(LISTENS), READ_BYTES);
+  }
+
+  /**
+   * Who listens there, or else holds a connection that was accepted there. If nobody does, this
+   * reads about every socket of the machine, which can take seconds.
+   */
   static OptionalInt ownerOfPort(InetSocketAddress address) {
+    OptionalInt listener = listenerAt(address);
+    return listener.isPresent() ? listener : search(isAt(address), line -> true, READ_BYTES);
+  }
+
+  private static Predicate<String> isAt(InetSocketAddress address) {
     String exact = text(address) + " ";
     String port = exact.substring(exact.indexOf(':'));
-    Predicate<String> isThere =
-        line ->
-            Stream.of(exact, MAPPED_PREFIX + exact, "0".repeat(8) + port, "0".repeat(32) + port)
-                .anyMatch(local -> line.startsWith(local, line.indexOf(": ") + 2));
-    OptionalInt listener = search(isThere, line -> line.contains(LISTENS), READ_BYTES);
-    return listener.isPresent() ? listener : search(isThere, line -> true, READ_BYTES);
+    return line ->
+        Stream.of(exact, MAPPED_PREFIX + exact, "0".repeat(8) + port, "0".repeat(32) + port)
+            .anyMatch(local -> line.startsWith(local, line.indexOf(": ") + 2));
   }
 
   /** The user as whom this process opens sockets. */
