@@ -71,9 +71,7 @@ final class OldHolds {
   private void violate(long hold, long slotNs) {
     boolean repeats = random.nextBoolean();
     EffectiveTime time =
-        payments.timed(
-            "",
-            () ->
+        payments.timed(() ->
                 repeats
                     ? payments.imported(hold)
                     : payments.review(hold, Payments.amountOf(hold) + 1));

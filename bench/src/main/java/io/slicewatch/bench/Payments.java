@@ -20,10 +20,8 @@ final class Payments {
   private long emitted;
   private long dropped;
   private long latestNs;
-
-  /** The tag that the next event follows, if that one is timed. */
-  private @Nullable String timedAfter;
-
+  private boolean timesNext;
+  private @Nullable String nextAfter;
   private long earliestNs;
 
   Payments(
@@ -79,9 +77,14 @@ final class Payments {
     return deadlineNs - timeNs < SAFE_SPACING_NS;
   }
 
-  /** Plays one event after a tag, and tells when it was by the clock of its own source. */
-  EffectiveTime timed(String afterTag, LongSupplier event) {
-    timedAfter = afterTag;
+  /** Gives the next event a tag as text, which proves its order at any age, in place of a number. */
+  void nextFollows(String tag) {
+    nextAfter = tag;
+  }
+
+  /** Plays one event, and tells when it was by the clock of its own source. */
+  EffectiveTime timed(LongSupplier event) {
+    timesNext = true;
     long tag = event.getAsLong();
     return new EffectiveTime(earliestNs, tag);
   }
@@ -179,10 +182,11 @@ final class Payments {
   private long emit(LoadSource event, long afterNs) {
     emitted++;
     ProducerClock clock = fleet.clock;
-    String afterTag = timedAfter;
-    if (afterTag != null) {
+    String afterTag = nextAfter;
+    nextAfter = null;
+    if (timesNext) {
       earliestNs = clock == null ? event.clusterTimeNs() : clusterTimeNs();
-      timedAfter = null;
+      timesNext = false;
     }
     boolean isKept =
         clock != null

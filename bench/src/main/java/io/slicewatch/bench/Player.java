@@ -7,6 +7,7 @@ import io.slicewatch.emitter.CausalTag;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -147,10 +148,12 @@ final class Player implements LoadPlayer {
       return;
     }
     if (open.take(ending ? Long.MAX_VALUE : slotNs)) {
-      long tag =
-          open.heldAtNs == CausalTag.NONE
-              ? CausalTag.parse(tagByHold.remove(open.hold))
-              : open.heldAtNs;
+      long tag = open.heldAtNs;
+      if (tag == CausalTag.NONE) {
+        String text = Objects.requireNonNull(tagByHold.remove(open.hold));
+        payments.nextFollows(text);
+        tag = CausalTag.parse(text);
+      }
       long settledNs =
           random.nextDouble() < CAPTURED_SHARE
               ? payments.capture(

@@ -457,9 +457,12 @@ public final class LaneSession extends HandleOwner {
     return outbox.bytesInFlight() >= MAX_UNACKNOWLEDGED_BYTES / 2;
   }
 
-  /** Returns whether something waits for the next acknowledgement. */
+  /**
+   * Returns whether something waits for the next acknowledgement. A close does not, while some of
+   * its records wait for credit.
+   */
   private boolean isAwaited() {
-    return wantsToClose
+    return (wantsToClose && (connection == null || !outbox.isOutOfCredit(connection.creditNs())))
         || !flushes.isEmpty()
         || (other != null && other.isArriving())
         || (ring != null && (ring.isFilling() || ring.isResting()));

@@ -7,6 +7,7 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
+import io.slicewatch.wire.DataFrame;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,33 @@ class CreditRoundsTest extends ClusterScenario {
     // Those 90 s are 36 rounds.
     assertThat(Duration.ofNanos(world.elapsedNs() - fromNs)).isLessThan(Duration.ofSeconds(5));
     assertThat(subscriber.verdicts()).hasSize(alarms).allMatch(Verdict::isViolation);
+  }
+
+  /** An answer costs a lane more than the frame, and these could end no close. */
+  @Test
+  void closingSourcesAskForNoPromptAnswerWhileTheyAreOutOfCredit() {
+    play(5);
+    cluster.hosts().forEach(Host::pause);
+    play(60);
+    sources.forEach(Application::close);
+    List<Boolean> wereAwaited = new ArrayList<>();
+    world
+        .network()
+        .setFrameObserver(bytes -> {
+          if (DataFrame.isData(bytes, 0, bytes.length)) {
+            DataFrame frame = new DataFrame().read(bytes, 0, bytes.length);
+            if (frame.isOutOfCredit()) {
+              wereAwaited.add(frame.isAwaited());
+            }
+          }
+        });
+    cluster.hosts().forEach(Host::resume);
+
+    awaitAlarms(alarms);
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(wereAwaited).hasSizeGreaterThan(SOURCES).containsOnly(false);
+    assertThat(sources).allMatch(Application::isFinished);
   }
 
   private void awaitAlarms(int count) {
