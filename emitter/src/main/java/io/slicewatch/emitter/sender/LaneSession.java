@@ -459,13 +459,17 @@ public final class LaneSession extends HandleOwner {
 
   /**
    * Returns whether something waits for the next acknowledgement. A close does not, while some of
-   * its records wait for credit.
+   * its records wait for credit, but an adopter gives up without frequent answers.
    */
   private boolean isAwaited() {
-    return (wantsToClose && (connection == null || !outbox.isOutOfCredit(connection.creditNs())))
+    return (wantsToClose && (ring == null || !isOutOfCredit()))
         || !flushes.isEmpty()
         || (other != null && other.isArriving())
         || (ring != null && (ring.isFilling() || ring.isResting()));
+  }
+
+  private boolean isOutOfCredit() {
+    return connection != null && outbox.isOutOfCredit(connection.creditNs());
   }
 
   private void startFlush(CompletableFuture<Totals> done) {
