@@ -72,9 +72,7 @@ final class OldHolds {
     boolean repeats = random.nextBoolean();
     EffectiveTime time =
         payments.timed(() ->
-                repeats
-                    ? payments.imported(hold)
-                    : payments.review(hold, Payments.amountOf(hold) + 1));
+            repeats ? payments.imported(hold) : payments.review(hold, Payments.amountOf(hold) + 1));
     Expectations.Identity identity =
         new Expectations.Identity(
             (repeats ? "hold_is_unique" : "hold_is_reviewed") + Workload.SUFFIX,

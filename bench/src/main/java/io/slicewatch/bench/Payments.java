@@ -77,7 +77,9 @@ final class Payments {
     return deadlineNs - timeNs < SAFE_SPACING_NS;
   }
 
-  /** Gives the next event a tag as text, which proves its order at any age, in place of a number. */
+  /**
+   * Gives the next event a tag as text, which proves its order at any age, in place of a number.
+   */
   void nextFollows(String tag) {
     nextAfter = tag;
   }
