@@ -8,7 +8,7 @@ Rings could not go to disk. When memory was full their rows became the engine's,
 
 Package `tiles` knows rows as a hash, a kind, a due time, parents' hashes and any bytes. `rings.ColdRings` is its first user. A ring's row and `RowImage` are unchanged: the judge of doubt keeps its history beside the rings.
 
-The choices below were reasoned. [The runs on real nodes](tiles-measured.md) came later.
+The choices below were reasoned. [The runs on real nodes](tiles-measured.md) came later, and [one directory](tile-directory.md) has since replaced the tiles' own prints, the layers and the second copy of timed rows.
 
 | Choice | Instead of | Why |
 |---|---|---|
@@ -51,4 +51,4 @@ A split, merge or move starts only if two nodes that may be twins could each hol
 - Some targets are missed. See [the runs](tiles-measured.md).
 - The engine's rows, windows, look-ups and doubt are not in tiles, so the frozen index and cold pages remain. Without the frozen index, each such row on disk would keep a whole entry of the hash index in memory.
 - A receiver's disk is not weighed. A transfer that finds no room fails, and is tried again.
-- A piece of a split reads each of its tiles on its shard's thread.
+- A piece of a split writes its tiles on its shard's thread.

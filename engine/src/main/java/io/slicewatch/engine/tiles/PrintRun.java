@@ -41,8 +41,11 @@ final class PrintRun {
   /** How many entries it has, void ones included. */
   final int size;
 
+  int voids;
+
   private final LargePage memory;
   private final long firstPrint;
+  private final int bucketBits;
   private final int restBits;
   private final int slotBits;
   private final int width;
@@ -57,30 +60,124 @@ final class PrintRun {
   private final long marks;
   private final long rests;
 
-  /** Packs some entries, at least one, whose prints differ from a first in only so many bits. */
-  PrintRun(long firstPrint, int bits, long[] entries, int from, int to, Scratch scratch) {
-    this.size = to - from;
+  /** Makes one with no bit set. */
+  private PrintRun(long firstPrint, int bucketBits, int restBits, int slotBits, int size) {
+    this.size = size;
     this.firstPrint = firstPrint;
-    int bucketBits = Math.min(bits, Integer.SIZE - 1 - Integer.numberOfLeadingZeros(size));
-    int buckets = 1 << bucketBits;
-    this.restBits = bits - bucketBits;
-    long slots = sort(entries, from, to, buckets, scratch) & SLOT_MASK;
-    this.slotBits = Long.SIZE - Long.numberOfLeadingZeros(slots);
+    this.bucketBits = bucketBits;
+    this.restBits = restBits;
+    this.slotBits = slotBits;
     this.width = restBits + slotBits;
     this.laneCount = WINDOW_BITS / width;
     this.lanes = ((1L << (laneCount * width)) - 1) / ((1L << width) - 1);
     this.restsInAWindow = rest(-1) * lanes;
-    int countBytes = Math.ceilDiv(buckets, 1 << COUNT_SHIFT) * Integer.BYTES;
-    int markBytes = bytesFor((long) buckets + size);
+    int countBytes = (groups() + 1) * Integer.BYTES;
+    int markBytes = bytesFor((1L << bucketBits) + size);
     this.memory = LargePage.unaligned(countBytes + markBytes + bytesFor((long) size * width));
     this.counts = memory.address;
     this.marks = counts + countBytes;
     this.rests = marks + markBytes;
-    for (int group = 1; group << COUNT_SHIFT < buckets; group++) {
-      Memory.putInt(
-          counts + (long) group * Integer.BYTES, scratch.ends[(group << COUNT_SHIFT) - 1]);
+  }
+
+  /** Packs some entries, at least one, whose prints differ from a first in only so many bits. */
+  static PrintRun of(long firstPrint, int bits, long[] entries, int from, int to, Scratch scratch) {
+    int bucketBits = Math.min(bits, Integer.SIZE - 1 - Integer.numberOfLeadingZeros(to - from));
+    PrintRun run =
+        new PrintRun(
+            firstPrint, bucketBits, bits - bucketBits, slotBits(entries, from, to), to - from);
+    run.sort(entries, from, to, scratch);
+    for (int group = 1; group < run.groups(); group++) {
+      Memory.putInt(run.countAt(group), scratch.ends[(group << COUNT_SHIFT) - 1]);
     }
-    pack(scratch.sorted);
+    run.pack(scratch.sorted);
+    return run;
+  }
+
+  private static int slotBits(long[] entries, int from, int to) {
+    long all = 0;
+    for (int i = from; i < to; i++) {
+      all |= entries[i];
+    }
+    return Long.SIZE - Long.numberOfLeadingZeros(all & SLOT_MASK);
+  }
+
+  private int groups() {
+    return Math.ceilDiv(1 << bucketBits, 1 << COUNT_SHIFT);
+  }
+
+  private long countAt(long group) {
+    return counts + group * Integer.BYTES;
+  }
+
+  /** Whether some entries are few, and fit its layout, so that {@link #with} can add them. */
+  boolean suits(long[] entries, int count) {
+    return 4 * count < size
+        && 32 * voids < size
+        && size + count < 2 << bucketBits
+        && slotBits(entries, 0, count) <= slotBits;
+  }
+
+  /** Returns a copy with more entries, which it sorts. The bits between them are copied whole. */
+  PrintRun with(long[] entries, int count) {
+    PrintRun run = new PrintRun(firstPrint, bucketBits, restBits, slotBits, size + count);
+    run.voids = voids;
+    Arrays.sort(entries, 0, count);
+    BitCopier marksOut = new BitCopier(marks, run.marks);
+    BitCopier restsOut = new BitCopier(rests, run.rests);
+    for (int i = 0; i < count; i++) {
+      long print = entries[i] >>> SLOT_BITS;
+      long bucket = (print - firstPrint) >>> restBits;
+      long index = startOf(print, Memory.getInt(countAddress(print)));
+      marksOut.copyUpTo(bucket + 1 + index);
+      marksOut.write(1, 1);
+      restsOut.copyUpTo(index * width);
+      restsOut.write(rest(print) | (entries[i] & SLOT_MASK), width);
+      Memory.putInt(run.countAt((bucket >>> COUNT_SHIFT) + 1), i + 1);
+    }
+    marksOut.copyUpTo((1L << bucketBits) + size);
+    restsOut.copyUpTo((long) size * width);
+    for (int group = 1, added = 0; group < groups(); group++) {
+      added = Math.max(added, Memory.getInt(run.countAt(group)));
+      Memory.putInt(run.countAt(group), Memory.getInt(countAt(group)) + added);
+    }
+    return run;
+  }
+
+  /** Copies bits in order, with others put between them. */
+  private static final class BitCopier {
+    private static final int STEP_BITS = WINDOW_BITS - 1;
+
+    private final long from;
+    private long copied;
+    private long to;
+
+    /** The bits of the byte at {@link #to} that have been written. */
+    private long pending;
+
+    private int pendingBits;
+
+    BitCopier(long from, long to) {
+      this.from = from;
+      this.to = to;
+    }
+
+    void copyUpTo(long end) {
+      for (; end - copied > STEP_BITS; copied += STEP_BITS) {
+        write(window(from, copied) & ((1L << STEP_BITS) - 1), STEP_BITS);
+      }
+      write(window(from, copied) & ((1L << (end - copied)) - 1), (int) (end - copied));
+      copied = end;
+    }
+
+    /** The word is stored each time, since a branch on its end could not be predicted. */
+    void write(long value, int bits) {
+      long word = pending | value << pendingBits;
+      Memory.putLong(to, word);
+      int all = pendingBits + bits;
+      to += all >>> 3;
+      pending = word >>> (all & -Byte.SIZE);
+      pendingBits = all & 7;
+    }
   }
 
   /** Whole words, and room for two windows after the end. */
@@ -88,8 +185,9 @@ final class PrintRun {
     return Math.toIntExact(bits / Long.SIZE + 3) * Long.BYTES;
   }
 
-  /** Puts entries in order of their buckets, and returns all their bits or-ed together. */
-  private long sort(long[] entries, int from, int to, int buckets, Scratch scratch) {
+  /** Puts entries in order of their buckets. */
+  private void sort(long[] entries, int from, int to, Scratch scratch) {
+    int buckets = 1 << bucketBits;
     if (scratch.sorted.length < size) {
       scratch.sorted = new long[size + size / 2];
       scratch.ends = new int[scratch.sorted.length + 1];
@@ -98,9 +196,7 @@ final class PrintRun {
     int[] ends = scratch.ends;
     int shift = SLOT_BITS + restBits;
     Arrays.fill(ends, 0, buckets, 0);
-    long all = 0;
     for (int i = from; i < to; i++) {
-      all |= entries[i];
       ends[(int) (entries[i] >>> shift) & (buckets - 1)]++;
     }
     for (int bucket = 0, start = 0; bucket < buckets; bucket++) {
@@ -111,24 +207,19 @@ final class PrintRun {
     for (int i = from; i < to; i++) {
       sorted[ends[(int) (entries[i] >>> shift) & (buckets - 1)]++] = entries[i];
     }
-    return all;
   }
 
-  /** Each word is stored again for each entry, since a branch on its end could not be predicted. */
   private void pack(long[] sorted) {
     long markWord = 0;
     long lastMark = 0;
-    long restWord = 0;
-    long bit = 0;
-    for (int i = 0; i < size; i++, bit += width) {
+    BitCopier restsOut = new BitCopier(0, rests);
+    for (int i = 0; i < size; i++) {
       long print = (sorted[i] >>> SLOT_BITS) - firstPrint;
       long mark = (print >>> restBits) + 1 + i;
       markWord = (markWord & (((mark ^ lastMark) - Long.SIZE) >> 63)) | 1L << mark;
       lastMark = mark;
       Memory.putLong(marks + (mark >>> 6 << 3), markWord);
-      restWord |= (rest(print) | (sorted[i] & SLOT_MASK)) << (bit & 7);
-      Memory.putLong(rests + (bit >>> 3), restWord);
-      restWord >>>= ((bit & 7) + width) & -Byte.SIZE;
+      restsOut.write(rest(print) | (sorted[i] & SLOT_MASK), width);
     }
   }
 
@@ -164,12 +255,12 @@ final class PrintRun {
 
   /** The first link of a look-up: where to read how many entries come before a print's group. */
   long countAddress(long print) {
-    return counts + ((print - firstPrint) >>> (restBits + COUNT_SHIFT)) * Integer.BYTES;
+    return countAt((print - firstPrint) >>> (restBits + COUNT_SHIFT));
   }
 
-  /** About where {@link #startOf} reads. */
+  /** Where {@link #startOf} reads. */
   long marksAddress(long print, int before) {
-    return marks + ((((print - firstPrint) >>> restBits) + before) >>> 3);
+    return marks + (((((print - firstPrint) >>> restBits) & (-1L << COUNT_SHIFT)) + before) >>> 3);
   }
 
   long entryAddress(int index) {
@@ -228,6 +319,7 @@ final class PrintRun {
   }
 
   void voidAt(int index) {
+    voids++;
     long bit = (long) index * width;
     long address = rests + (bit >>> 3);
     Memory.putLong(address, Memory.getLong(address) & ~(((1L << slotBits) - 1) << (bit & 7)));

@@ -58,6 +58,9 @@ final class TileDirectory {
     private long[] entries = {};
     private int[] order = {};
 
+    /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
+    int touched;
+
     /** Some hashes that have been looked up, each followed by the search that it was in. */
     private final long[] recent = new long[2 * RECENT_HASHES];
 
@@ -87,11 +90,17 @@ final class TileDirectory {
     /** How many entries have been packed since the first run was. */
     long work;
 
-    int voids;
-
     Slice(long first, int bits) {
       this.first = first;
       this.bits = bits;
+    }
+
+    int voids() {
+      int voids = 0;
+      for (PrintRun run : runs) {
+        voids += run.voids;
+      }
+      return voids;
     }
 
     int size(int fromRun) {
@@ -160,11 +169,12 @@ final class TileDirectory {
       int count = starts[end] - starts[place];
       if (count > 0) {
         int kept = runsToKeep(slice, count, isOneOfMany);
-        int to = unpack(slice, kept, count);
-        for (int i = starts[place]; i < starts[end]; i++) {
-          scratch.entries[to++] = print(prints, scratch.order[i]) << SLOT_BITS | tile.slot;
+        makeRoom(count + slice.size(kept));
+        for (int i = 0; i < count; i++) {
+          int number = scratch.order[starts[place] + i];
+          scratch.entries[i] = print(prints, number) << SLOT_BITS | tile.slot;
         }
-        pack(slice, 0, to);
+        merge(slice, kept, count);
       }
     }
   }
@@ -200,18 +210,32 @@ final class TileDirectory {
     return slice.work >= stretch * slice.runs.getFirst().size ? 0 : kept;
   }
 
-  /** Takes a slice's later runs apart, leaves room for more entries, and returns their count. */
-  private int unpack(Slice slice, int kept, int more) {
-    int most = slice.size(kept) + more;
-    scratch.entries = scratch.entries.length < most ? new long[most + most / 2] : scratch.entries;
-    int to = 0;
+  private void makeRoom(int entries) {
+    if (scratch.entries.length < entries) {
+      scratch.entries = new long[entries + entries / 2];
+    }
+  }
+
+  /** Makes one run of a slice's later ones and of so many entries in the scratch. */
+  private void merge(Slice slice, int kept, int count) {
+    int to = count;
     while (slice.runs.size() > kept) {
       PrintRun run = slice.runs.removeLast();
+      if (slice.runs.size() == kept && run.suits(scratch.entries, to)) {
+        slice.work = kept == 0 ? 0 : slice.work;
+        addRun(slice, run.with(scratch.entries, to));
+        free(run);
+        return;
+      }
       to = run.unpack(scratch.entries, to);
       free(run);
     }
-    slice.voids -= most - more - to;
-    return to;
+    pack(slice, 0, to);
+  }
+
+  private void addRun(Slice slice, PrintRun run) {
+    slice.runs.add(run);
+    space.addMemory(run.memoryBytes(), OBJECT_BYTES);
   }
 
   /** Gives a slice a run of some entries. If those are all that it has, it may be halved. */
@@ -232,9 +256,7 @@ final class TileDirectory {
       pack(place(new Slice(slice.first, bits)), from, middle);
       pack(place(new Slice(slice.first | 1L << bits, bits)), middle, to);
     } else if (from < to) {
-      PrintRun run = new PrintRun(slice.first, slice.bits, entries, from, to, scratch.packing);
-      slice.runs.add(run);
-      space.addMemory(run.memoryBytes(), OBJECT_BYTES);
+      addRun(slice, PrintRun.of(slice.first, slice.bits, entries, from, to, scratch.packing));
     }
   }
 
@@ -284,14 +306,12 @@ final class TileDirectory {
 
   /** Entries that are equal can stand for each other's rows. */
   private void voidEntry(long print, int slot) {
-    Slice slice = sliceOf(print);
-    for (PrintRun run : slice.runs) {
+    for (PrintRun run : sliceOf(print).runs) {
       for (int index = run.find(print, run.startOf(print, Memory.getInt(run.countAddress(print))));
           index >= 0;
           index = run.find(print, index + 1)) {
         if (run.slotAt(index) == slot) {
           run.voidAt(index);
-          slice.voids++;
           return;
         }
       }
@@ -338,16 +358,18 @@ final class TileDirectory {
     for (int i = 0; i < pairs; i++) {
       addresses[i] = runs[i].countAddress(prints[i]);
     }
-    load(addresses, pairs, starts);
+    for (int i = 0; i < pairs; i++) {
+      starts[i] = Memory.getInt(addresses[i]);
+    }
     for (int i = 0; i < pairs; i++) {
       addresses[i] = runs[i].marksAddress(prints[i], starts[i]);
     }
-    load(addresses, pairs, scratch.likely);
+    touch(addresses, pairs);
     for (int i = 0; i < pairs; i++) {
       starts[i] = runs[i].startOf(prints[i], starts[i]);
       addresses[i] = runs[i].entryAddress(starts[i]);
     }
-    load(addresses, pairs, scratch.likely);
+    touch(addresses, pairs);
     int likely = 0;
     for (int i = 0; i < pairs; i++) {
       scratch.likely[likely] = i;
@@ -356,10 +378,13 @@ final class TileDirectory {
     return likely;
   }
 
-  private static void load(long[] addresses, int count, int[] into) {
+  /** Loads both ends of the two words at each address, which may be in two cache lines. */
+  private void touch(long[] addresses, int count) {
+    int sum = 0;
     for (int i = 0; i < count; i++) {
-      into[i] = Memory.getInt(addresses[i]);
+      sum += Memory.getByte(addresses[i]) + Memory.getByte(addresses[i] + 2 * Long.BYTES - 1);
     }
+    scratch.touched = sum;
   }
 
   private void lookUp(int pairs, Finder finder) {
@@ -383,9 +408,10 @@ final class TileDirectory {
     int left = TIDIED_ENTRIES;
     for (int seen = 0; seen < Math.min(TIDIED_SLICES, slices.length) && left > 0; seen++) {
       Slice slice = slices[hand];
-      if (slice.runs.size() > USUAL_RUNS || 8 * slice.voids > slice.size(0)) {
+      if (slice.runs.size() > USUAL_RUNS || 8 * slice.voids() > slice.size(0)) {
         left -= slice.size(0);
-        pack(slice, 0, unpack(slice, 0, 0));
+        makeRoom(slice.size(0));
+        merge(slice, 0, 0);
       }
       hand = placeAfter(slice) % slices.length;
     }
