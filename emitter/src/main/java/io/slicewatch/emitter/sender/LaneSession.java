@@ -457,12 +457,19 @@ public final class LaneSession extends HandleOwner {
     return outbox.bytesInFlight() >= MAX_UNACKNOWLEDGED_BYTES / 2;
   }
 
-  /** Returns whether something waits for the next acknowledgement. */
+  /**
+   * Returns whether something waits for the next acknowledgement. A close does not, while some of
+   * its records wait for credit, but an adopter gives up without frequent answers.
+   */
   private boolean isAwaited() {
-    return wantsToClose
+    return (wantsToClose && (ring == null || !isOutOfCredit()))
         || !flushes.isEmpty()
         || (other != null && other.isArriving())
         || (ring != null && (ring.isFilling() || ring.isResting()));
+  }
+
+  private boolean isOutOfCredit() {
+    return connection != null && outbox.isOutOfCredit(connection.creditNs());
   }
 
   private void startFlush(CompletableFuture<Totals> done) {
