@@ -41,9 +41,9 @@ public final class NodesUser {
   }
 
   /**
-   * The same for a connection that has just been made. A node that is killed takes connections until
-   * its listener closes, so a crowd that calls it again makes some whose listener is gone by now.
-   * Those are refused unseen, since the search for an owner would stop the sender for seconds.
+   * The same for a connection that has just been made. A node that is killed takes connections
+   * until its listener closes, so a crowd that calls it again makes some whose listener is gone by
+   * now. Those are refused unseen, since the search for an owner would stop the sender for seconds.
    */
   Runnable admitConnected(InetSocketAddress address, long nowNs) throws IOException {
     OptionalInt listener = isLocal(address) ? ProcSockets.listenerAt(address) : OptionalInt.empty();

@@ -236,7 +236,9 @@ final class TcpConnection implements Platform.Connection {
       if (tls != null) {
         tls.encrypt(unsent, encrypted);
       } else if (onAnswer == null) {
-        onAnswer = nodesUser.admitConnected((InetSocketAddress) channel.getRemoteAddress(), System.nanoTime());
+        onAnswer =
+            nodesUser.admitConnected(
+                (InetSocketAddress) channel.getRemoteAddress(), System.nanoTime());
       }
       if (encrypted.size() > 0) {
         channel.write(encrypted.waiting());

@@ -388,7 +388,8 @@ public final class LaneSession extends HandleOwner {
   void confirmed() {
     awaitsReading = false;
     if (state == State.OPEN && connection != null) {
-      // A lane with a backlog waits for the promise, even if a tick has taken the frame that was owed.
+      // A lane with a backlog waits for the promise, even if a tick has taken the frame that was
+      // owed.
       sendFrames(connection, owesFrame || connection.creditNs() != Reply.Credit.UNLIMITED);
       if (!sender.clusterTime().history().confirms(wantsConfirmedNs)) {
         awaitReading(wantsConfirmedNs);
