@@ -162,13 +162,24 @@ public sealed interface Reply {
     }
   }
 
-  /** How often the connection's sources should send a frame from now on. */
-  record Cadence(long periodNs) implements Reply {
+  /**
+   * How often the connection's sources should send a frame from now on.
+   *
+   * @param sourceWaitS at least how many seconds the cluster waits for a silent source, or 0. It is
+   *     sent as the period's last three digits, where it does not disturb older emitters
+   */
+  record Cadence(long periodNs, long sourceWaitS) implements Reply {
     private static final int TYPE = 0x29;
+    private static final int LAST_DIGITS = 1000;
 
     @Override
     public byte[] encode() {
-      return new FrameWriter(TYPE).varint(periodNs).finish();
+      long statedS = Math.min(sourceWaitS, LAST_DIGITS - 1);
+      return new FrameWriter(TYPE).varint(periodNs - periodNs % LAST_DIGITS + statedS).finish();
+    }
+
+    private static Cadence of(long sent) {
+      return new Cadence(sent - sent % LAST_DIGITS, sent % LAST_DIGITS);
     }
   }
 
@@ -299,7 +310,7 @@ public sealed interface Reply {
           case Closed.TYPE -> new Closed(in.index());
           case Move.TYPE -> new Move(in.index(), in.index(), Directory.read(in));
           case Credit.TYPE -> new Credit(in.int64());
-          case Cadence.TYPE -> new Cadence(in.count());
+          case Cadence.TYPE -> Cadence.of(in.count());
           case StandByAt.TYPE -> new StandByAt(in.name(), in.flag());
           case Time.TYPE -> new Time(ClockReading.read(in));
           case AskTime.TYPE -> new AskTime(in.int64());

@@ -49,7 +49,8 @@ class ProtocolTest {
   private static final List<Reply> REPLIES =
       List.of(
           new Reply.Move(1, 2, new Reply.Directory("c", 3, List.of(), List.of("a:1"), CLOCK)),
-          new Reply.Cadence(500_000_000),
+          new Reply.Cadence(500_000_000, 0),
+          new Reply.Cadence(500_000_000, 30),
           new Reply.SendAgain(3, 17, new ClockReading(1, 2, 3, 4)),
           new Reply.Welcome(1, 2, 3, -4, CLOCK),
           new Reply.Rejected(1, Reply.Rejection.BUSY, "later"),
