@@ -142,7 +142,9 @@ final class FakeLane {
           return List.of(new Reply.Time(reading));
         }
         Reply reply = control(request, reading);
-        return crowded ? List.of(new Reply.Cadence(2 * Protocol.PERIOD_NS, 30), reply) : List.of(reply);
+        return crowded
+            ? List.of(new Reply.Cadence(2 * Protocol.PERIOD_NS, 30), reply)
+            : List.of(reply);
       }
     }
 
