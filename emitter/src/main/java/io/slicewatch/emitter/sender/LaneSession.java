@@ -388,7 +388,9 @@ public final class LaneSession extends HandleOwner {
   void confirmed() {
     awaitsReading = false;
     if (state == State.OPEN && connection != null) {
-      sendFrames(connection, owesFrame);
+      // A lane with a backlog waits for the promise, even if a tick has taken the frame that was
+      // owed.
+      sendFrames(connection, owesFrame || connection.creditNs() != Reply.Credit.UNLIMITED);
       if (!sender.clusterTime().history().confirms(wantsConfirmedNs)) {
         awaitReading(wantsConfirmedNs);
       }
@@ -457,12 +459,19 @@ public final class LaneSession extends HandleOwner {
     return outbox.bytesInFlight() >= MAX_UNACKNOWLEDGED_BYTES / 2;
   }
 
-  /** Returns whether something waits for the next acknowledgement. */
+  /**
+   * Returns whether something waits for the next acknowledgement. A close does not, while some of
+   * its records wait for credit, but an adopter gives up without frequent answers.
+   */
   private boolean isAwaited() {
-    return wantsToClose
+    return (wantsToClose && (ring == null || !isOutOfCredit()))
         || !flushes.isEmpty()
         || (other != null && other.isArriving())
         || (ring != null && (ring.isFilling() || ring.isResting()));
+  }
+
+  private boolean isOutOfCredit() {
+    return connection != null && outbox.isOutOfCredit(connection.creditNs());
   }
 
   private void startFlush(CompletableFuture<Totals> done) {
