@@ -165,9 +165,18 @@ public final class DataFrame {
    * stamped by a clock that had stopped, and one that is early by a clock that ran fast.
    */
   public boolean arrivedAsExpected(ClockReading arrival) {
-    int at = blockOffset() + blockLength;
-    long afterNs = arrival.receivedNs() + arrival.errorNs() - BigEndian.getLong(bytes, at);
-    return afterNs >= 0 && afterNs <= BigEndian.getInt(bytes, at + Long.BYTES);
+    return afterEarliestNs(arrival) >= 0 && overdueNs(arrival) <= 0;
+  }
+
+  /** Returns how much later a tentative frame arrived than it said that it would at the latest. */
+  public long overdueNs(ClockReading arrival) {
+    return afterEarliestNs(arrival)
+        - BigEndian.getInt(bytes, blockOffset() + blockLength + Long.BYTES);
+  }
+
+  private long afterEarliestNs(ClockReading arrival) {
+    long earliestNs = BigEndian.getLong(bytes, blockOffset() + blockLength);
+    return arrival.receivedNs() + arrival.errorNs() - earliestNs;
   }
 
   public int blockOffset() {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 class CrowdPaceTest {
   private final CrowdPace pace = new CrowdPace();
   private long second = 1_000;
+  private long lagSeconds = 1;
 
   @Test
   void aMachineThatPacketsFillAsksForFewerUntilItHasLongHadRoom() {
@@ -28,10 +29,46 @@ class CrowdPaceTest {
     assertThat(periodMsAfter(60, new CoreUse(1, 0.3))).isEqualTo(500);
   }
 
+  @Test
+  void framesThatQueueWhileRulesWaitAreHalvedAndForTwiceAsLongTheNextTime() {
+    assertThat(periodMsAfterAJam(2, 10, 3)).isEqualTo(500);
+    assertThat(periodMsAfterAJam(2, 10, 3)).isEqualTo(1000);
+    assertThat(periodMsAfter(20, CoreUse.IDLE)).isEqualTo(750);
+    assertThat(periodMsAfter(24, CoreUse.IDLE)).isEqualTo(500);
+
+    assertThat(periodMsAfterAJam(4, 10, 3)).isEqualTo(1000);
+    assertThat(periodMsAfter(38, CoreUse.IDLE)).isEqualTo(1000);
+    assertThat(periodMsAfter(2, CoreUse.IDLE)).isEqualTo(750);
+  }
+
+  @Test
+  void neitherAQueueThatDelaysNoRuleNorASilentSourceSlowsTheOthers() {
+    assertThat(periodMsAfterAJam(60, 50, 0)).isEqualTo(500);
+    assertThat(periodMsAfterAJam(60, 2, 20)).isEqualTo(500);
+  }
+
+  @Test
+  void norDoesTheRushOfABacklog() {
+    lagSeconds = 10;
+    assertThat(periodMsAfterAJam(60, 50, 3)).isEqualTo(500);
+  }
+
+  private long periodMsAfterAJam(int seconds, int percentQueued, int waitSeconds) {
+    for (int passed = 0; passed < seconds; passed += 2) {
+      for (int frame = 0; frame < 100; frame++) {
+        pace.timed(frame < percentQueued ? 50_000_000 : 0);
+      }
+      second += 2;
+      long commonNs = SECONDS.toNanos(second - lagSeconds);
+      pace.review(CoreUse.IDLE, commonNs, commonNs - SECONDS.toNanos(waitSeconds), SECONDS.toNanos(second));
+    }
+    return NANOSECONDS.toMillis(pace.periodNs());
+  }
+
   private long periodMsAfter(int seconds, CoreUse use) {
     for (int passed = 0; passed < seconds; passed += 2) {
       second += 2;
-      pace.review(use, SECONDS.toNanos(second));
+      pace.review(use, 0, 0, SECONDS.toNanos(second));
     }
     return NANOSECONDS.toMillis(pace.periodNs());
   }

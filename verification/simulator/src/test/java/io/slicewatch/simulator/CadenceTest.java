@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntBinaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -118,6 +119,45 @@ class CadenceTest {
 
     assertThat(frames.stream().filter(frame -> DataFrame.isData(frame, 0, frame.length)).count())
         .isBetween(200L, 210L);
+    world.shutDown();
+  }
+
+  @Test
+  void sourcesWhosePacketsAreLostOnTheWaySendHalfAsManyUntilThatHasLongEnded() {
+    SimulatedWorld world = new SimulatedWorld(1);
+    Shape shape = new Shape(2, 2, 1, 1, 1L << 30, Duration.ofSeconds(30)).crowdedIf(true);
+    SimulatedCluster cluster = new SimulatedCluster(world, shape, Map.of("all", RULES));
+    EventType tick = EventType.of(RuleSet.compile(RULES).event("tick"));
+    List<Emitter> emitters = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      EmitterHost host = new EmitterHost(world, world.addHost(100 + i), cluster.endpoints());
+      emitters.add(host.start(EmitterHost.small("s" + i).declare(tick)));
+    }
+    world.runFor(Duration.ofSeconds(5));
+    List<byte[]> frames = new ArrayList<>();
+    world.network().setFrameObserver(frames::add);
+    IntBinaryOperator framesOfEachIn10s =
+        (percentLost, afterSeconds) -> {
+          for (int i = 0; i < emitters.size(); i++) {
+            world.network().losePackets(cluster.map().log(0).primary().node(), 100 + i, percentLost);
+          }
+          for (int half = -2 * afterSeconds; half < 20; half++) {
+            if (half == 0) {
+              frames.clear();
+            }
+            emitters.forEach(emitter -> {
+              var _ = emitter.event(tick).set("counter", "c").emit();
+            });
+            world.runFor(Duration.ofMillis(500));
+          }
+          frames.removeIf(frame -> !DataFrame.isData(frame, 0, frame.length));
+          return frames.size() / emitters.size();
+        };
+
+    assertThat(framesOfEachIn10s.applyAsInt(0, 5)).isBetween(19, 21);
+    var _ = framesOfEachIn10s.applyAsInt(25, 5);
+    assertThat(framesOfEachIn10s.applyAsInt(0, 5)).isBetween(9, 11);
+    assertThat(framesOfEachIn10s.applyAsInt(0, 35)).isBetween(19, 21);
     world.shutDown();
   }
 

@@ -41,7 +41,7 @@ final class LaneSpreader {
     List<LogChain> fullestFirst =
         lanes.stream()
             .filter(lane -> isSettled(lane) && ledBy(lane.primary().node()) > 1)
-            .filter(plan::paysToMove)
+            .filter(lane -> plan.paysToMove(lane) || isUrgent(lane))
             .sorted(Comparator.comparingInt(lane -> -ledBy(lane.primary().node())))
             .toList();
     for (LogChain lane : fullestFirst) {
@@ -62,6 +62,12 @@ final class LaneSpreader {
             plan.moveLog(lane, taker.id(), partner, ", to spread the lanes of node " + giver.id());
           });
     }
+  }
+
+  /** The lanes that have piled up may be why there is no calm. */
+  private boolean isUrgent(LogChain lane) {
+    Member primary = plan.member(lane.primary().node());
+    return plan.loads.payback().paysToRelieve(primary, plan.loads.ofLog(lane.id()));
   }
 
   /** Whether {@link #spread} would leave a lane where it had been moved to. */

@@ -35,6 +35,9 @@ public final class Payback {
   /** On one core, at both ends of a lane. */
   private static final double SECONDS_A_HANDSHAKE = 0.004;
 
+  /** Its sources connect to the taker, go on there, and connect to its backup. */
+  private static final int ROUNDS_OF_A_MOVE = 3;
+
   /** A lane's delay counts up to here, since alerts are then late whatever it is. */
   private static final double MOST_DELAY_SECONDS = 2;
 
@@ -54,6 +57,7 @@ public final class Payback {
   private final Map<Integer, Double> ofLogs = new HashMap<>();
   private final Map<Integer, Double> ofCopies = new HashMap<>();
 
+  private Set<Integer> delaying = Set.of();
   private int calmSeconds;
 
   void record(LaneLoad report) {
@@ -75,7 +79,9 @@ public final class Payback {
     Map<Integer, Double> copies = new HashMap<>();
     stuck.forEach(node -> copies.put(node, 1.0));
     charge(ofCopies, copies);
-    charge(ofLogs, delaysByNode(map));
+    Map<Integer, Double> delays = delaysByNode(map);
+    charge(ofLogs, delays);
+    delaying = delays.keySet();
   }
 
   /** A lag that most lanes have is no node's doing, so only what is beyond that counts. */
@@ -124,6 +130,13 @@ public final class Payback {
   /** Whether it pays to copy a range for the sake of a node that is behind. */
   boolean paysToRelieve(Member node, RangeLoad range) {
     return ofCopies.getOrDefault(node.id(), 0.0) >= secondsToCopy(range);
+  }
+
+  /** Whether it pays to take one lane off a node whose lanes are late. */
+  boolean paysToRelieve(Member node, LaneLoad lane) {
+    return delaying.contains(node.id())
+        && ofLogs.getOrDefault(node.id(), 0.0)
+            >= secondsToConnect(ROUNDS_OF_A_MOVE * lane.connections(), node);
   }
 
   /** Whether it pays to move either copy of a lane, to even the nodes out. */

@@ -57,6 +57,23 @@ class PaybackTest {
   }
 
   @Test
+  void lanesThatHavePiledUpAndAreLateAreSpreadThoughThereIsNoCalm() {
+    model.sharedLagSeconds = 10;
+    for (LogChain lane : model.map.lanes()) {
+      if (lane.primary().node() == 1) {
+        model.map = model.map.with(lane.movedTo(0, 2 + lane.id() % 4));
+      }
+    }
+    assertThat(model.decisionsIn(30)).noneMatch(note -> note.contains("lane"));
+
+    model.map.lanes().stream()
+        .filter(lane -> lane.primary().node() == 0)
+        .forEach(lane -> model.laneLagSeconds.put(lane.id(), 5.0));
+    assertThat(model.decisionsIn(4)).noneMatch(note -> note.contains("lane"));
+    assertThat(model.decisionsIn(2)).anyMatch(note -> note.contains("spread the lanes of node 0"));
+  }
+
+  @Test
   void aNodeWhoseLanesAreNoLaterThanOthersKeepsThemForMostOfAMinute() {
     assertThat(secondsUntilEvicted(_ -> 0.6, _ -> 0.6)).isBetween(45, 55);
   }
