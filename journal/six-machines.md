@@ -106,3 +106,4 @@ Since the last run, sources that are held back wait for credit, twins pause, and
 and which packets the load adds to those of idle sources. One machine cannot tell. It has no tunnel, no jitter between hosts, and too few cores for six nodes and their load.
 
 The next question is whether [moves that wait until they pay](payback.md) keep a pause and a kill short there, and how many fewer frames the [new slack](tentative-frames.md#the-slack-follows-the-jitter) sends twice.
+That run left a third: when one machine has lost its lanes and then another is killed, do fewer frames and the move of one lane keep the heirs' tunnels from jamming? And how long does a large node that really loses packets keep its lanes?
