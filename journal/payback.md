@@ -30,11 +30,13 @@ This is the answer to the problem of renting or buying. Whoever waits until the 
 | Move | Its price, in seconds | Paid by |
 |---|---|---|
 | All logs off a slow node | 4 ms for each connection of the lanes that it leads or backs, divided by its cores | 1 s for the late pings that made it a suspect, and a quarter of each second since. And in each second, by how much its lanes trail most others, up to 2 s, unless they are gaining |
+| One lane off a node that leads more than its share | The same for that lane's connections, three times | Those seconds of trailing. So it comes before an eviction |
 | A copy off a node that is behind | Its bytes and tiles, at 50 MB/s | The seconds in which a copy there has had a backlog, and not gained |
 | Counting a node as smaller for twenty minutes | Half of its bytes, at the same rate | The seconds for which it has kept a copy short of CPU |
 | A lane, a backup, a copy or a merge that only evens things out, and a cut that would only shorten a later catch-up | The same, and at least 8 s | Seconds on end with no late range and no catch-up |
 
-No price is over 60 s. An account loses a quarter of a second in each second without trouble, so a trouble that comes and goes is still met.
+No price is over 60 s. An eviction has that price if the other nodes lack the open files for every source and its standby. All three such evictions on real machines turned delays of 2 to 10 s into about 20.
+An account loses a quarter of a second in each second without trouble, so a trouble that comes and goes is still met.
 It replaces four tests of whether alerts are late, in the balancer and the spreaders. One of those had let backups move in a catch-up.
 
 Such a cut also needs a range with 1.3 times the median's demand. Without that, noise cut ranges of an even load, which shortens nothing. And no range is halved for a node that is under 35% busy.

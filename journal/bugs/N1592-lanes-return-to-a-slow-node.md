@@ -13,6 +13,6 @@ No lane with sources is moved to even the nodes out while some range is over a s
 
 **Not chosen.** To call the node slow for longer would also keep it from being a spare in a failover, and would stop the eviction of any other node meanwhile.
 
-**What remains.** A new leader forgets which nodes had been slow. Nodes do not report the CPU time that their host withholds. Lanes that a failover has piled up stay so until the cluster has caught up, even if they are why it is late.
+**What remains.** A new leader forgets which nodes had been slow. Nodes do not report the CPU time that their host withholds.
 
 **Tests.** In `RepeatedAssignmentsTest`: `aNodeThatWasSlowGetsNoWorkBackForMinutesAndTwiceAsLongTheNextTime` and `aNodeThatWasSlowTakesTheCopiesThatNoOtherCan`.

@@ -170,7 +170,14 @@ public final class LoadHistory {
         connections += report == null ? 0 : report.connections();
       }
     }
-    return payback.paysToEvict(node, connections, secondsSuspected);
+    long room =
+        map.members().stream()
+            .filter(other -> other.available() && other.id() != node.id())
+            .mapToLong(other -> other.abilities().maxSources())
+            .sum();
+    // Each source has a connection to its lane's primary, and one to the backup.
+    long needed = 2L * lanes.values().stream().mapToLong(LaneLoad::connections).sum();
+    return payback.paysToEvict(node, connections, needed <= room, secondsSuspected);
   }
 
   private Set<Integer> nodesThatAreStuck(ClusterMap map) {

@@ -148,13 +148,14 @@ public final class Payback {
    * Whether it pays to take all logs off a node whose pings have been late for so many seconds.
    *
    * @param connections those of the lanes that it leads or backs, each of which would need another
+   * @param othersHaveRoom if not, they would turn sources away, and every rule waits for those
    */
-  boolean paysToEvict(Member node, int connections, double secondsSuspected) {
+  boolean paysToEvict(Member node, int connections, boolean othersHaveRoom, double secondsSuspected) {
     double lost =
         SECONDS_OF_A_SUSPICION
             + UNSEEN_DELAY_SECONDS * secondsSuspected
             + ofLogs.getOrDefault(node.id(), 0.0);
-    return lost >= secondsToConnect(connections, node);
+    return lost >= (othersHaveRoom ? secondsToConnect(connections, node) : MOST_SECONDS);
   }
 
   private boolean hasBeenCalmFor(double seconds) {

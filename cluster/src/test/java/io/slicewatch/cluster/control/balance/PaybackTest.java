@@ -93,6 +93,14 @@ class PaybackTest {
   }
 
   @Test
+  void butOnlyAfterHalfAMinuteIfTheOthersLackTheOpenFiles() {
+    model.waitsForNodesThatAreDown = true;
+    model.setState(5, false, false);
+
+    assertThat(secondsUntilEvicted(_ -> 3, _ -> 0.6)).isBetween(25, 30);
+  }
+
+  @Test
   void oneWithFewSourcesLosesThemAtOnce() {
     model.laneConnections.replaceAll((_, _) -> 200);
     model.run(40);
