@@ -42,6 +42,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 
 ## Lanes and logs
 
+- [lanes-in-a-backlog](lanes-in-a-backlog.md): Lanes and the JVM in a backlog
 - [log](log.md): The log: two copies, and a controller that only seals
 - [direct-writes](direct-writes.md): Logs and checkpoints go past the page cache
 - [credit](credit.md): How a lane tells emitters what it can take
