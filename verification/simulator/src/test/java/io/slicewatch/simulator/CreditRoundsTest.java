@@ -2,6 +2,7 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A backlog comes in rounds of credit, each of which ends with its slowest source. */
@@ -83,6 +85,29 @@ class CreditRoundsTest extends ClusterScenario {
 
     assertThat(wereAwaited).hasSizeGreaterThan(SOURCES).containsOnly(false);
     assertThat(sources).allMatch(Application::isFinished);
+  }
+
+  /** Shards get nothing, so the lane slows to three times the clock's pace. */
+  @Test
+  void sourcesSendAboutOneFrameASecondWhileTheLaneYields() {
+    play(5);
+    cluster.hosts().forEach(Host::pause);
+    play(120);
+    world.network().setFilter((_, _, message) -> message instanceof FeedMessage.Delivery);
+    cluster.hosts().forEach(Host::resume);
+    play(10);
+    AtomicInteger frames = new AtomicInteger();
+    world
+        .network()
+        .setFrameObserver(
+            bytes -> frames.addAndGet(DataFrame.isData(bytes, 0, bytes.length) ? 1 : 0));
+
+    play(10);
+
+    assertThat(frames).hasValueBetween(SOURCES * 8, SOURCES * 15);
+    world.network().setFilter((_, _, _) -> false);
+    awaitAlarms(alarms);
+    assertThat(subscriber.verdicts()).hasSize(alarms).allMatch(Verdict::isViolation);
   }
 
   private void awaitAlarms(int count) {
