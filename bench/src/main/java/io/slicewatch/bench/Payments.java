@@ -3,6 +3,7 @@ package io.slicewatch.bench;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Emits Tallyfin's events for one player. Each method returns a causal tag for its event. */
 final class Payments {
@@ -20,6 +21,7 @@ final class Payments {
   private long dropped;
   private long latestNs;
   private boolean timesNext;
+  private @Nullable String nextAfter;
   private long earliestNs;
 
   Payments(
@@ -73,6 +75,13 @@ final class Payments {
   /** Whether an event at this time may be after a deadline, given any two clocks' bounds. */
   static boolean mayMiss(long deadlineNs, long timeNs) {
     return deadlineNs - timeNs < SAFE_SPACING_NS;
+  }
+
+  /**
+   * Gives the next event a tag as text, which proves its order at any age, in place of a number.
+   */
+  void nextFollows(String tag) {
+    nextAfter = tag;
   }
 
   /** Plays one event, and tells when it was by the clock of its own source. */
@@ -175,13 +184,17 @@ final class Payments {
   private long emit(LoadSource event, long afterNs) {
     emitted++;
     ProducerClock clock = fleet.clock;
+    String afterTag = nextAfter;
+    nextAfter = null;
     if (timesNext) {
       earliestNs = clock == null ? event.clusterTimeNs() : clusterTimeNs();
       timesNext = false;
     }
-    if (!(clock == null ? event.emit(afterNs) : clock.emit(event))) {
-      dropped++;
-    }
+    boolean isKept =
+        clock != null
+            ? clock.emit(event)
+            : afterTag != null ? event.emit(afterTag) : event.emit(afterNs);
+    dropped += isKept ? 0 : 1;
     long timeNs = event.tag();
     latestNs = Math.max(latestNs, timeNs);
     return timeNs;
