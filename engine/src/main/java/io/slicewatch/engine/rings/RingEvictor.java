@@ -97,6 +97,7 @@ final class RingEvictor {
     final List<RingPage> pages = new ArrayList<>();
     long bytes;
     long ahead;
+    boolean isInUse;
   }
 
   /**
@@ -320,6 +321,7 @@ final class RingEvictor {
     }
     candidates.removeIf(each -> each.page.isLeaving);
     TileBatch batch = new TileBatch(budget(), (int) bytes);
+    batch.isInUse = choice.isInUse;
     LongStream.Builder places = LongStream.builder();
     long cutNs = store.cuts.latest(family, ~choice.ahead);
     for (int i = 0; i < claims.size(); i++) {
@@ -359,6 +361,7 @@ final class RingEvictor {
       } else if (each.heat <= mostHeat) {
         Choice choice = byCohort.computeIfAbsent(each.cohort, _ -> new Choice());
         choice.ahead = each.cohort.ahead;
+        choice.isInUse = each.cohort.isInUse;
         choice.pages.add(each.page);
         choice.bytes += batchBytes(each.page);
         seenBytes += batchBytes(each.page);

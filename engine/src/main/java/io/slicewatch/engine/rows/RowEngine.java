@@ -417,9 +417,7 @@ public final class RowEngine implements Engine {
 
   @Override
   public long bytes() {
-    return store.slabs.heldBytes()
-        + store.otherBytes()
-        + (store.sieve == null ? 0 : store.sieve.bytes());
+    return store.slabs.heldBytes() + store.otherBytes() + store.sieveHeapBytes();
   }
 
   @Override

@@ -19,6 +19,9 @@ public final class TileBatch {
 
   private static final int MOST_KINDS = 1 << Short.SIZE;
 
+  /** Whether many of its rows will soon be wanted back, one by one. */
+  public boolean isInUse;
+
   private final @Nullable MemoryBudget budget;
   private final ByteWriter out;
   private final Map<Long, Integer> indexByKind = new HashMap<>();

@@ -19,6 +19,10 @@ import java.util.function.IntConsumer;
  */
 final class TileIndex {
   private static final int ROWS_IN_A_BLOCK = 32;
+
+  /** A row is then read with a quarter of the copying, for six more bits of memory. */
+  private static final int ROWS_IN_A_BLOCK_IN_USE = 8;
+
   private static final int MOST_BYTES_IN_A_BLOCK = 4096;
   private static final int MOST_GUESSES = 6;
 
@@ -59,7 +63,8 @@ final class TileIndex {
     double filled =
         Math.max(0.5, (double) (span << Long.numberOfLeadingZeros(span) >>> 1) / Long.MAX_VALUE);
     int rows = batch.count();
-    int blocks = Math.clamp(batch.bytes() / MOST_BYTES_IN_A_BLOCK, rows / ROWS_IN_A_BLOCK, rows);
+    int leastBlocks = rows / (batch.isInUse ? ROWS_IN_A_BLOCK_IN_USE : ROWS_IN_A_BLOCK);
+    int blocks = Math.clamp(batch.bytes() / MOST_BYTES_IN_A_BLOCK, leastBlocks, rows);
     return new TileIndex(
         least ^ Long.MIN_VALUE, greatest ^ Long.MIN_VALUE, rows, (long) (blocks / filled), hasTags);
   }
