@@ -417,7 +417,9 @@ public final class RowEngine implements Engine {
 
   @Override
   public long bytes() {
-    return store.slabs.heldBytes() + store.otherBytes() + store.sieveHeapBytes();
+    return store.slabs.heldBytes()
+        + store.otherBytes()
+        + (store.sieve == null ? 0 : store.sieve.bytes());
   }
 
   @Override

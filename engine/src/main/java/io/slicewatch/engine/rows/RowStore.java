@@ -203,21 +203,17 @@ final class RowStore implements AutoCloseable {
     }
   }
 
-  /** Returns what the sieve and its rings have on the heap, which has bounds of its own. */
-  long sieveHeapBytes() {
-    return ringsHeapBytes() + (sieve == null ? 0 : sieve.bytes());
-  }
-
-  /** Returns the other memory that is not in slabs. */
+  /** Returns the memory that is not in slabs. */
   long otherBytes() {
     return pages.otherBytes()
         + (long) pageObjects * RowPage.HEAP_BYTES
         + partialBytes
+        + ringsHeapBytes()
         + (rings == null ? 0 : rings.offHeapBytes())
         + doubtBytes.getAsLong();
   }
 
-  /** Returns the state that is on the heap, and cannot go to disk. */
+  /** Returns the part of that which is on the heap, and cannot go to disk. */
   long heapBytes() {
     return pages.heapBytes()
         + (long) pageObjects * RowPage.HEAP_BYTES
