@@ -71,6 +71,7 @@ class TileReaderTest {
           seen.add(row.hash);
         });
 
-    assertThat(seen).containsExactlyInAnyOrderElementsOf(Arrays.stream(hashes, 0, 100).boxed().toList());
+    assertThat(seen)
+        .containsExactlyInAnyOrderElementsOf(Arrays.stream(hashes, 0, 100).boxed().toList());
   }
 }
