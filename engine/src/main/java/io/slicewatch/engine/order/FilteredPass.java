@@ -90,6 +90,12 @@ final class FilteredPass implements Pass {
   }
 
   @Override
+  public int usualLateNs() {
+    int[] boundsNs = batches().stream().mapToInt(batch -> batch.mostLateNs).sorted().toArray();
+    return boundsNs.length == 0 ? 0 : boundsNs[(boundsNs.length - 1) / 2];
+  }
+
+  @Override
   public Pass stoppingAt(long stopNs) {
     Extent shorter =
         new Extent(

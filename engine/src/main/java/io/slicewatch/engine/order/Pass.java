@@ -50,6 +50,9 @@ public interface Pass {
   /** Returns how far off, either way, any event that is shown may be. */
   int mostErrorNs();
 
+  /** Returns the widest late bound that is usual in a batch of them. */
+  int usualLateNs();
+
   /** Returns the same pass with an earlier stop, after which its events are surroundings. */
   Pass stoppingAt(long stopNs);
 

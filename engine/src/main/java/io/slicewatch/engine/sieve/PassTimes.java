@@ -29,7 +29,7 @@ record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
     if (extent.isExact()) {
       return extent.stopNs();
     }
-    int errorNs = Math.min(graded(pass.mostErrorNs()), MOST_ERROR_NS);
+    int errorNs = Math.max(pass.usualLateNs(), Math.min(graded(pass.mostErrorNs()), MOST_ERROR_NS));
     long safeNs = Times.plus(extent.horizonNs(), -Math.max(errorNs, due.usualNs()));
     boolean stopsShort =
         safeNs < extent.stopNs()
