@@ -12,8 +12,11 @@ final class KeyFilter {
   private static final int LEAST_WORDS = 64;
   private static final int MIXER = 0x9E37_79B9;
 
-  /** Decoding an event costs what entering this many keys in the table does. */
-  private static final int KEYS_PER_HIT = 64;
+  /** Most hits are true, so a table of many keys pays only after one hit for this many of them. */
+  private static final int KEYS_PER_HIT = 16;
+
+  /** A table of this many costs little. */
+  private static final int FEW_KEYS = 1 << 14;
 
   private final int[] keys;
   private final long[] words;
@@ -73,7 +76,7 @@ final class KeyFilter {
   }
 
   private boolean confirms(int hash) {
-    if (table == null && hits++ < size / KEYS_PER_HIT) {
+    if (table == null && hits++ < (size - FEW_KEYS) / KEYS_PER_HIT) {
       return true;
     } else if (table == null) {
       table = new int[4 * Integer.highestOneBit(size)];

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import io.slicewatch.testing.KnownBug;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -105,6 +106,14 @@ final class SketchesTest {
     run(false, 375, i -> i == EVENTS / 2 ? "audit" : "hold");
 
     assertThat(verdicts).containsExactly("total crowded");
+  }
+
+  @Test
+  @KnownBug("N7902")
+  void aBusyRuleThatTheSieveCannotTakeHasNoCrowd() {
+    run(false, 375, i -> i % 2 == 1 ? "note" : "hold");
+
+    assertThat(verdicts).isEmpty();
   }
 
   @Test
