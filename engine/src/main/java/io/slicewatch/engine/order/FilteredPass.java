@@ -96,6 +96,11 @@ final class FilteredPass implements Pass {
   }
 
   @Override
+  public boolean isBehind() {
+    return sink.isBehind();
+  }
+
+  @Override
   public Pass stoppingAt(long stopNs) {
     Extent shorter =
         new Extent(
@@ -104,7 +109,8 @@ final class FilteredPass implements Pass {
             stopNs,
             extent.horizonNs(),
             extent.lastNs(),
-            extent.isExact());
+            extent.isExact(),
+            extent.isAtFrontier());
     return stopNs == extent.stopNs()
         ? this
         : new FilteredPass(passes, sink, view, window, shorter, loan);

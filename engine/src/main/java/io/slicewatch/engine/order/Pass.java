@@ -20,9 +20,10 @@ public interface Pass {
    * @param horizonNs every later event that is not shown truly happened after this
    * @param lastNs no event that is shown is later than this
    * @param isExact whether no time has ever had an error, so that nothing races
+   * @param isAtFrontier whether the horizon is where it is for want of input
    */
   record Extent(
-      long afterNs, long cutNs, long stopNs, long horizonNs, long lastNs, boolean isExact) {}
+      long afterNs, long cutNs, long stopNs, long horizonNs, long lastNs, boolean isExact, boolean isAtFrontier) {}
 
   Extent extent();
 
@@ -52,6 +53,9 @@ public interface Pass {
 
   /** Returns the widest late bound that is usual in a batch of them. */
   int usualLateNs();
+
+  /** See {@link TraceSink#isBehind}. */
+  boolean isBehind();
 
   /** Returns the same pass with an earlier stop, after which its events are surroundings. */
   Pass stoppingAt(long stopNs);

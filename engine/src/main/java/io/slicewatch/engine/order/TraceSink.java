@@ -30,6 +30,11 @@ public interface TraceSink {
     return null;
   }
 
+  /** Whether it is working off a backlog, so that saving work matters more than a short delay. */
+  default boolean isBehind() {
+    return false;
+  }
+
   /** Hears that all work from here on is for some rules, which go no further than a time. */
   default void starting(BitSet rules, long stopNs) {}
 

@@ -28,13 +28,31 @@ record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
     Pass.Extent extent = pass.extent();
     if (extent.isExact()) {
       return extent.stopNs();
+    } else if (extent.isAtFrontier() && pass.isBehind() && extent.afterNs() > 0 && pass.events() >= BUSY_EVENTS) {
+      return stopInBacklogNs(extent, due);
     }
     int errorNs = Math.max(pass.usualLateNs(), Math.min(graded(pass.mostErrorNs()), MOST_ERROR_NS));
     long safeNs = Times.plus(extent.horizonNs(), -Math.max(errorNs, due.usualNs()));
     boolean stopsShort =
         safeNs < extent.stopNs()
-            && (due.areManyWide() || (safeNs > extent.cutNs() && pass.events() >= BUSY_EVENTS));
+            && (safeNs > extent.cutNs()
+                ? due.areManyWide() || pass.events() >= BUSY_EVENTS
+                : due.areManyWide() && extent.isAtFrontier());
     return stopsShort ? Math.max(safeNs, extent.cutNs()) : extent.stopNs();
+  }
+
+  /**
+   * Close to the horizon, one race or deadline stops its rule short of the others, and the pass is
+   * undone and decoded again. So a backlog stays well away, and waits for input that is worth a
+   * scan of its surroundings.
+   */
+  private static long stopInBacklogNs(Pass.Extent extent, DueErrors due) {
+    long spanNs = extent.cutNs() - extent.afterNs();
+    long safeNs = Times.plus(extent.horizonNs(), -Math.max(spanNs, due.worstNs()));
+    if (safeNs >= extent.stopNs()) {
+      return extent.stopNs();
+    }
+    return safeNs - extent.cutNs() < spanNs / 2 ? extent.cutNs() : safeNs;
   }
 
   private static int graded(int errorNs) {

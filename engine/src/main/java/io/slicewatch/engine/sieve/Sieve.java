@@ -71,6 +71,7 @@ public final class Sieve implements PassFilter {
   private @Nullable Program program;
   private int passes;
   private int smallPasses;
+  private long aheadNs;
   private double matchesPerEvent = 1;
 
   /** Stands in front of an engine and its rings. */
@@ -142,7 +143,11 @@ public final class Sieve implements PassFilter {
   public long take(Pass pass, BitSet rules) {
     followProgram();
     busy.andNot(rules);
-    long untilNs = new SievePass(this, shortened(pass, rules), passes++).take(rules);
+    long recalledNs = recallDue(rules, pass.extent().stopNs());
+    long untilNs = new SievePass(this, shortened(pass, rules, recalledNs), passes++).take(rules);
+    if (untilNs == recalledNs) {
+      races.noteCutShort();
+    }
     smallPasses = 4L * window.matches.size < window.matches.hashes.length ? smallPasses + 1 : 0;
     matchesPerEvent = window.matches.size > 0 ? window.matches.perEvent() : matchesPerEvent;
     window.matches.clear();
@@ -155,12 +160,12 @@ public final class Sieve implements PassFilter {
   }
 
   /** Ends a pass where the rings' deadlines can be seen to, before anything is decoded. */
-  private Pass shortened(Pass pass, BitSet rules) {
+  private Pass shortened(Pass pass, BitSet rules, long recalledNs) {
     long cutNs = pass.extent().cutNs();
-    long stopNs = recallDue(rules, pass.extent().stopNs());
     dueErrors = DueErrors.of(rings, rules, cutNs, pass.extent().stopNs());
     boolean sievesAny = rules.stream().anyMatch(this::canSieve);
-    stopNs = Math.min(stopNs, sievesAny ? PassTimes.stopNs(pass, dueErrors) : Long.MAX_VALUE);
+    aheadNs = pass.isBehind() ? dueErrors.worstNs() : dueErrors.usualNs();
+    long stopNs = Math.min(recalledNs, sievesAny ? PassTimes.stopNs(pass, dueErrors) : Long.MAX_VALUE);
     return pass.stoppingAt(Math.clamp(stopNs, cutNs, pass.extent().stopNs()));
   }
 
@@ -180,7 +185,7 @@ public final class Sieve implements PassFilter {
 
   @Override
   public long aheadNs() {
-    return dueErrors.usualNs();
+    return aheadNs;
   }
 
   private void followProgram() {

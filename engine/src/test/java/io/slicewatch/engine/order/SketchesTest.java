@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import java.lang.reflect.Proxy;
 import io.slicewatch.testing.KnownBug;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -123,8 +124,40 @@ final class SketchesTest {
     assertThat(verdicts).isEmpty();
   }
 
-  /** Every even event is of one account. */
+  @Test
+  void aCopyThatIsBehindStaysAWholeRaceAwayFromItsFrontier() {
+    Inbox inbox = fill(false, 200, _ -> "hold");
+    TraceSink sink = new EngineSink(engine, new Crowds());
+    TraceSink behind =
+        (TraceSink)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {TraceSink.class},
+                (_, method, arguments) ->
+                    method.getName().equals("isBehind") ? true : method.invoke(sink, arguments));
+    long frontierNs = START_NS + 2000 * MS;
+
+    advance(inbox, behind, frontierNs);
+    assertThat((frontierNs - engine.cutNs(0)) / MS).isBetween(400L, 600L);
+    advance(inbox, sink, frontierNs + 1);
+    assertThat((frontierNs - engine.cutNs(0)) / MS).isBetween(199L, 201L);
+    assertThat(verdicts).isEmpty();
+  }
+
+  private void advance(Inbox inbox, TraceSink sink, long frontierNs) {
+    for (boolean more = true; more; decodedAround += sieve.decodedAround()) {
+      inbox.release(engine::cutNs, 2 << 20);
+      more = inbox.advance(sink, _ -> Math.min(END_NS, frontierNs), _ -> frontierNs);
+    }
+  }
+
   private void run(boolean spills, int boundMs, IntFunction<String> types) {
+    advance(fill(spills, boundMs, types), new EngineSink(engine, new Crowds()), Long.MAX_VALUE);
+    PROGRAM.rules().forEach(rule -> assertThat(engine.cutNs(rule.index())).isEqualTo(END_NS));
+  }
+
+  /** Every even event is of one account. */
+  private Inbox fill(boolean spills, int boundMs, IntFunction<String> types) {
     Inbox inbox = new Inbox(PROGRAM, sources, spills ? new CrowdsTest.HeapSpill() : null);
     inbox.limitCrowds(32 << 20, 2);
     SourceNames names = new SourceNames();
@@ -144,11 +177,6 @@ final class SketchesTest {
         router.clear();
       }
     }
-    TraceSink sink = new EngineSink(engine, new Crowds());
-    for (boolean more = true; more; decodedAround += sieve.decodedAround()) {
-      inbox.release(engine::cutNs, 2 << 20);
-      more = inbox.advance(sink, _ -> END_NS, _ -> Long.MAX_VALUE);
-    }
-    PROGRAM.rules().forEach(rule -> assertThat(engine.cutNs(rule.index())).isEqualTo(END_NS));
+    return inbox;
   }
 }

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
@@ -288,6 +289,13 @@ final class SieveIsInvisibleTest {
                   })
               .whole();
         });
+  }
+
+  /** In these, more rows in tiles are due by the last frontier than one pass brings back. */
+  @ParameterizedTest
+  @ValueSource(ints = {825_049, 825_090})
+  void aPassThatEndsForItsRecallsAwaitsNoInput(int seed) {
+    andWhileRandomInstancesChangeTiersAndMemoryComesAndGoes(seed);
   }
 
   /** {@code shuffles} counts them by rule and cut. */
