@@ -23,7 +23,13 @@ public interface Pass {
    * @param isAtFrontier whether the horizon is where it is for want of input
    */
   record Extent(
-      long afterNs, long cutNs, long stopNs, long horizonNs, long lastNs, boolean isExact, boolean isAtFrontier) {}
+      long afterNs,
+      long cutNs,
+      long stopNs,
+      long horizonNs,
+      long lastNs,
+      boolean isExact,
+      boolean isAtFrontier) {}
 
   Extent extent();
 

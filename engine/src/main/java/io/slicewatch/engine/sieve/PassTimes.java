@@ -28,7 +28,10 @@ record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
     Pass.Extent extent = pass.extent();
     if (extent.isExact()) {
       return extent.stopNs();
-    } else if (extent.isAtFrontier() && pass.isBehind() && extent.afterNs() > 0 && pass.events() >= BUSY_EVENTS) {
+    } else if (extent.isAtFrontier()
+        && pass.isBehind()
+        && extent.afterNs() > 0
+        && pass.events() >= BUSY_EVENTS) {
       return stopInBacklogNs(extent, due);
     }
     int errorNs = Math.max(pass.usualLateNs(), Math.min(graded(pass.mostErrorNs()), MOST_ERROR_NS));

@@ -165,7 +165,8 @@ public final class Sieve implements PassFilter {
     dueErrors = DueErrors.of(rings, rules, cutNs, pass.extent().stopNs());
     boolean sievesAny = rules.stream().anyMatch(this::canSieve);
     aheadNs = pass.isBehind() ? dueErrors.worstNs() : dueErrors.usualNs();
-    long stopNs = Math.min(recalledNs, sievesAny ? PassTimes.stopNs(pass, dueErrors) : Long.MAX_VALUE);
+    long stopNs =
+        Math.min(recalledNs, sievesAny ? PassTimes.stopNs(pass, dueErrors) : Long.MAX_VALUE);
     return pass.stoppingAt(Math.clamp(stopNs, cutNs, pass.extent().stopNs()));
   }
 

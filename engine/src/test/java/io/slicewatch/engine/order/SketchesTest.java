@@ -1,7 +1,5 @@
 package io.slicewatch.engine.order;
 
-import java.lang.reflect.Proxy;
-import io.slicewatch.testing.KnownBug;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,9 +11,11 @@ import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Tags;
 import io.slicewatch.wire.Varints;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;

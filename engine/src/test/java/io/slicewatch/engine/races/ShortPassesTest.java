@@ -111,7 +111,8 @@ final class ShortPassesTest {
       long startNs = RandomCase.START_NS + key / 2 * 100 * MS + random.nextLong(300 * MS);
       events.add(stamped("open", startNs, fields, random));
       for (int left = random.nextInt(3); left > 0; left--) {
-        long timeNs = startNs + random.nextInt(2) * 2000 * MS + random.nextLong(-300 * MS, 300 * MS);
+        long timeNs =
+            startNs + random.nextInt(2) * 2000 * MS + random.nextLong(-300 * MS, 300 * MS);
         events.add(stamped(TYPES.get(random.nextInt(TYPES.size())), timeNs, fields, random));
       }
       events.add(stamped("probe", startNs + PROBED_AFTER_NS, fields, random));
