@@ -37,7 +37,7 @@ public final class NodesUser {
 
   /** Refuses a stranger, and otherwise gives what to run if a node answers at the address. */
   public Runnable admit(InetSocketAddress address) throws IOException {
-    return admit(address, ownerOf(address));
+    return admitOwner(ownerOf(address));
   }
 
   /**
@@ -49,7 +49,7 @@ public final class NodesUser {
     OptionalInt listener = isLocal(address) ? ProcSockets.listenerAt(address) : OptionalInt.empty();
     if (listener.isPresent()) {
       listening.add(address);
-      return admit(address, listener);
+      return admitOwner(listener);
     }
     if (listening.remove(address)) {
       goneSinceNs.put(address, nowNs);
@@ -60,7 +60,7 @@ public final class NodesUser {
     return admit(address);
   }
 
-  private Runnable admit(InetSocketAddress address, OptionalInt owner) throws IOException {
+  private Runnable admitOwner(OptionalInt owner) throws IOException {
     if (!isTrusted(owner) && (known.isPresent() ? !owner.equals(known) : hasTrustedNode())) {
       throw new IOException(
           "user "

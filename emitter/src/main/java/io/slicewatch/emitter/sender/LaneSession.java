@@ -29,8 +29,8 @@ public final class LaneSession extends HandleOwner {
   /** A tick makes do with a reading this old. The records since then go with the next tick. */
   private static final long RECENT_READING_NS = 25_000_000;
 
-  /** With the longest period, a lane still hears well within the 2 s that it allows. */
-  private static final long REPEATS_AFTER_NS = 450_000_000;
+  /** A lane takes a source to be waiting for credit for 2 s after it has said so. */
+  private static final long REPEATS_WITHIN_NS = 1_450_000_000;
 
   /** A source that waits for credit says so more often than this. */
   private static final long STILL_WAITS_NS = 2_000_000_000;
@@ -342,8 +342,8 @@ public final class LaneSession extends HandleOwner {
 
   /** A backlog's rounds of credit each take a frame, and the tick's would only repeat the last. */
   private boolean hasNothingNew(LaneConnection lane, long nowNs) {
-    return lane.isCrowded()
-        && nowNs - saidOutOfCreditNs < REPEATS_AFTER_NS
+    return lane.offersCredit()
+        && nowNs + lane.periodNs() - saidOutOfCreditNs < REPEATS_WITHIN_NS
         && !isAwaited()
         && outbox.isOutOfCredit(lane.creditNs());
   }
