@@ -172,6 +172,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [rehearsal](rehearsal.md): A node rehearses before it takes work
 - [event-path](event-path.md): How far tuning can take the main job
 - [tiles-measured](tiles-measured.md): Tiles on real nodes: what the first runs showed
+- [first-seconds](first-seconds.md): The first seconds after a stall
 - [pausing-twins](pausing-twins.md): Pausing twins, and what else a stall cost
 - [feeding-leaders](feeding-leaders.md): Feeding the leaders in a backlog
 

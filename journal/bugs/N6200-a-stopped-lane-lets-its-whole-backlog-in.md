@@ -14,4 +14,4 @@ State: fixed
 
 **Test.** `AdmissionTest.aLaneThatWasStoppedDoesNotLetItsWholeBacklogInAtOnce` failed before.
 
-**Left.** Nobody measured whether the usual block of 3.5 s would be better than 13.5 s at the start.
+**Later.** It now goes only twice as far as it has run while cut off, so a stall comes in the usual blocks. `AdmissionTest.norMuchMoreThanOneBlockOfAShortOne` fails without that.

@@ -715,7 +715,7 @@ read only by its author.
 | [N6956](N6956-twins-differ-during-the-upgrade.md) | partly fixed | twins of two releases differ, and a failure across an edit of a rule with a look-up has no verdict |
 | [N6957](N6957-newcomer-turned-away-is-late.md) | open | a source that connected beside a slow link was turned away, and then was late |
 | [N6958](N6958-posts-behind-lost-packets-swap.md) | fixed | posts without times waited behind lost packets, and gave false violations |
-| [N7001](N7001-a-kill-takes-longer-than-in-0.3.0.md) | open | a node's kill holds events for longer than in 0.3.0 |
+| [N7001](N7001-a-kill-takes-longer-than-in-0.3.0.md) | fixed | a node's kill held events for seconds |
 | [N7010](N7010-a-backlog-suspends-a-sound-rule.md) | fixed | a backlog suspended a sound rule |
 | [N7011](N7011-a-pattern-is-treated-as-a-spelling.md) | fixed | a pattern was treated as a spelling, though it picks records |
 | [N7012](N7012-a-dropped-record-mints-a-key.md) | fixed | a dropped record that may have been no event minted a key |
@@ -778,6 +778,10 @@ read only by its author.
 | [N7802](N7802-two-rules-fill-the-memory.md) | fixed | two rules that filled the memory together stopped intake for good |
 | [N7803](N7803-a-dismissal-waits-behind-the-backlog.md) | partly fixed | a dismissal that would free memory waits behind the backlog |
 | [N7804](N7804-the-heaps-bounds-do-not-add-up.md) | open | the bounds on a node's queues add up to more than its heap |
+| [N8000](N8000-a-long-stall-doubles-the-bounds.md) | fixed | after a long stall the nodes' own error doubled the bounds, and made gaps |
+| [N8001](N8001-a-storm-of-questions-for-the-time.md) | fixed | after a stall, every source asked for the time a hundred times a second |
+| [N8002](N8002-sources-are-overdue-as-they-return.md) | fixed | after a stall, a source that was a moment slower than the rest was overdue |
+| [N8003](N8003-rounds-of-credit-wait-for-readings.md) | fixed | rounds of credit waited for a few sources' readings of the clock |
 | [N8250](N8250-a-stated-wait-counts-twice.md) | fixed | a stated wait behind a slow answer counted twice, and made a gap |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
 | [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
