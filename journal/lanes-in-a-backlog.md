@@ -111,7 +111,8 @@ After a pause, each node threw away the compiled code of its intake, for branche
 | A backlog, in entries of 1.75 MiB | 34 | 85 | 76 |
 | The same in entries of 256 KiB | 34 | 83 | 56 |
 
-Large entries leave the processor's cache, but small ones would give each pass seven times the batches. No method has over 5% of the time. Sorting once for all ranges, and not copying rows twice, were reckoned at 25 ns together, or 1% of a catch-up, and not built.
+Large entries leave the processor's cache, but small ones would give each pass seven times the batches. No method has over 5% of the time. [Copying short rows as words, and not checking a time twice](lanes-in-a-backlog/cheaper-copies.patch), gained nothing in two pairs of runs: 85 and 86 ns, against 85 and 86. Nor did the JVM's usual limits on inlining.
+The stage waits for its chain of lengths and hashes. Sorting once for all ranges was reckoned at 7 ns, and not built.
 
 ## The default buffer does not last a minute at full size
 
@@ -127,4 +128,4 @@ It holds 460,000 events, which is 46 s of a source that emits 10,000 a second. T
 
 - **Each source's calls,** 310 ns of the lanes' 530. Longer blocks would halve them, and double what a shard must hold.
 - Nothing is logged for the first 3.5 s after a long pause, or 8 s after one of five minutes.
-- At full size the five minutes leave 22 GB of the machine's 128 free, before the state has grown. A spool gives no memory back until it closes.
+- At full size the five minutes left 39 GB of the machine's 128 free, a quarter of the way through. A spool gives no memory back until it closes.

@@ -29,7 +29,7 @@ public final class LaneSession extends HandleOwner {
   /** A tick makes do with a reading this old. The records since then go with the next tick. */
   private static final long RECENT_READING_NS = 25_000_000;
 
-  /** A source that is out of credit repeats that well within the 2 s that a lane allows. */
+  /** A lane takes a source to be waiting for credit for 2 s after it has said so. */
   private static final long REPEATS_WITHIN_NS = 1_450_000_000;
 
   /** A source that waits for credit says so more often than this. */
@@ -342,8 +342,8 @@ public final class LaneSession extends HandleOwner {
 
   /** A backlog's rounds of credit each take a frame, and the tick's would only repeat the last. */
   private boolean hasNothingNew(LaneConnection lane, long nowNs) {
-    return lane.isCrowded()
-        && nowNs - saidOutOfCreditNs + lane.periodNs() < REPEATS_WITHIN_NS
+    return lane.offersCredit()
+        && nowNs + lane.periodNs() - saidOutOfCreditNs < REPEATS_WITHIN_NS
         && !isAwaited()
         && outbox.isOutOfCredit(lane.creditNs());
   }
