@@ -42,6 +42,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 
 ## Lanes and logs
 
+- [lanes-in-a-backlog](lanes-in-a-backlog.md): Lanes and the JVM in a backlog
 - [log](log.md): The log: two copies, and a controller that only seals
 - [direct-writes](direct-writes.md): Logs and checkpoints go past the page cache
 - [credit](credit.md): How a lane tells emitters what it can take
@@ -90,6 +91,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [ring-store](ring-store.md): Where the sieve keeps instances
 - [columns](columns.md): Stepping the sieve's keys in columns
 - [seam](seam.md): Moving instances between the sieve and the engine
+- [tile-directory](tile-directory.md): One directory for all tiles, so that a row is written once
 - [tiles](tiles.md): Tiles: one file format for cold state, checkpoints and moves
 
 ## Gaps and races
@@ -171,6 +173,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [rehearsal](rehearsal.md): A node rehearses before it takes work
 - [event-path](event-path.md): How far tuning can take the main job
 - [tiles-measured](tiles-measured.md): Tiles on real nodes: what the first runs showed
+- [first-seconds](first-seconds.md): The first seconds after a stall
 - [pausing-twins](pausing-twins.md): Pausing twins, and what else a stall cost
 - [feeding-leaders](feeding-leaders.md): Feeding the leaders in a backlog
 
