@@ -107,3 +107,5 @@ and which packets the load adds to those of idle sources. One machine cannot tel
 
 The next question is whether [moves that wait until they pay](payback.md) keep a pause and a kill short there, and how many fewer frames the [new slack](tentative-frames.md#the-slack-follows-the-jitter) sends twice.
 That run left a third: when one machine has lost its lanes and then another is killed, do fewer frames and the move of one lane keep the heirs' tunnels from jamming? And how long does a large node that really loses packets keep its lanes?
+
+Six machines hold, so the last question is where the next limit is. On 64 machines of one core, with a loss each minute and then a pause of all: does a large cluster, which has other ticks, paces and placement, recover as six do, and what does it move?
