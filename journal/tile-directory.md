@@ -48,6 +48,16 @@ About 25 MB/s of each are the logs and checkpoints. `pile-up` on two nodes went 
 
 A forced cut of a range with 30M instances, on two nodes that then had no CPU to spare, made alerts up to 3.3 s late, and its pieces had loaded after 50 s. An earlier run of another such cut had 15 s, and no piece after 70.
 
+At full size, side by side on one disk, `pile-up` then had a p99 of 1.08 s at 4.5 CPU-s per million, where it had 1.6 s at 6.9.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| The simulator's 505 seeds, with the directory and the list by due time | Passed |
+| `long-lived` with no page cache, a kill and a restart: on two nodes at 76M instances, and on three at 107M | Every verdict right in each. On two, alerts wait while one is down, since a log needs both |
+| The record check for 240 s, with kills, pauses, drains and flipped bits | Passed, with up to 470 tiles. Its deadlines are so short that it makes no tile by itself, even with 4 MB for rows. So `RingEvictor` was changed for that run, to take memory as tight |
+
 ## Options
 
 | Option | Why it lost |

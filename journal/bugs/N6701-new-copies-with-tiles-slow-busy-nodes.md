@@ -8,13 +8,18 @@ State: open
 
 On two crowded nodes of one core, a forced cut made alerts 15 s late, and the pieces had not loaded after 70 s. Restarts made them 18 and 33 s late. When trailing copies fetched their twins' state, alerts went from 2 s to 50 s. Only that last run was judged, and no verdict was wrong.
 
-**Causes.** They are read from the figures and the code, and none is proved by a fix.
-- A shard's thread waits for each pass's reads. That it waited for the disk at full size is inferred from the idle cores.
-- With a tenth, the tiles' indexes and the rows in use do not both fit, so rows in use go to tiles and back.
-- A copy that loads keeps its rows until memory is tight, so the live copies send theirs to tiles.
-- The threads that write tiles do not give way to live checking.
-- Each piece of a cut gets every tile, and reads all its rows on a shard's thread.
+**Causes and fixes.** [The directory's entry](../tile-directory.md) has the runs.
 
-**Fix.** None. First run `long-lived` on a disk of its own, and time the reads.
+| Cause | Fix |
+|---|---|
+| The disk was full of folds: a row was written three or four times, and twice each time if it had a deadline. A shard's reads, and the logs' syncs, waited behind them | A row is written once |
+| The kernel read up to 8 MB ahead for one row | Tiles are read with no read-ahead |
+| With a tenth, rows in use went to tiles and back | Idle rows go first, and apart from them |
+| Each piece of a cut got every tile | It gets its own rows |
+| A donor read each tile twice on its shard's thread | Another thread checks it |
 
-**Test.** None, since simulated turns take no time.
+At full size `pile-up-tenth` then had a p99 of 1.5 s. `long-lived` with no page cache, at the full load for each core, had 0.8 to 1.1 s on two nodes until its kill. On three it had 1.97 s with the kill and the restart. Each is one run, with every verdict right.
+
+**What is open.** On nodes of one core that had no CPU to spare, a forced cut made alerts 3.3 s late, and a restart 2.3 s. The restarted node needed 37 s until both copies ran, since one took its twin's state. A copy that loads still keeps its rows until memory is tight, so the live copies send theirs to tiles.
+
+**Tests.** `TileSetTest.rowsThatStayAreWrittenOnceHoweverManyTilesThereAre` and `ColdSnapshotTest` count the bytes. What is open has none, since simulated turns take no time.

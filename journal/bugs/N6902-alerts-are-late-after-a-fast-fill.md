@@ -6,8 +6,15 @@ State: open
 
 **How it showed.** Three nodes on one machine took 200M instances in under 40 s. For the 85 s that followed, at 20,000 events/s with half of them on random keys in tiles, alerts had a p50 of 1.7 to 2.8 s and a p99 of 2.9 to 4.1 s. That held in three runs, with or without listing. At 20M instances p99 was 0.8 s. How long it lasts is not known.
 
-**Cause.** Not known. The guess was folds of tiles at full speed, but `a63be05f` spreads those out and gave the same. There the rule's lag was 0.9 s in three samples of five, and 1.7 and 1.9 s in the two in which `status` listed waits. So some of the delay may come after judging, in the verdict log's sync or at the reader.
+**Cause.** It was traced at 50M instances on 12 cores, where it is milder. A fill leaves its rows in memory. Some 20 s later they all count as idle, and go to tiles as fast as the threads can write and fold them. An alert waits for two syncs on that disk, and for turns that each copy out two tiles. With 200M that lasts four times as long, with one more round of folds. That this is also the cause there is inferred. The main job has no such tiles.
 
-**Fix.** None. First time a probe's stages, and the disk's syncs, in those 85 s.
+| The 10 s with the most writing, one run each | MB/s written | Slowest 1% of alerts, ms | Of which the lanes' syncs | The verdict log's | Judging |
+|---|---|---|---|---|---|
+| Before any tile | 1 | 780 | 1 | 3 | 5 |
+| Layers of tiles, 16 writers a node | 1,200 | 1,360 | 160 | 260 | 330 |
+| [One directory](../tile-directory.md), 16 writers | 430 | 1,040 | 70 | 150 | 130 |
+| And four writers | 460 | 1,010 | 6 | 4 | 240 |
+
+**Fix.** A row is written once, and a node has at most four writers. The bug stays open until it has been run at 200M.
 
 **Test.** None. `bench/listing 200000000 16g 15` shows it.
