@@ -42,6 +42,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 
 ## Lanes and logs
 
+- [lanes-in-a-backlog](lanes-in-a-backlog.md): Lanes and the JVM in a backlog
 - [log](log.md): The log: two copies, and a controller that only seals
 - [direct-writes](direct-writes.md): Logs and checkpoints go past the page cache
 - [credit](credit.md): How a lane tells emitters what it can take
@@ -172,6 +173,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [rehearsal](rehearsal.md): A node rehearses before it takes work
 - [event-path](event-path.md): How far tuning can take the main job
 - [tiles-measured](tiles-measured.md): Tiles on real nodes: what the first runs showed
+- [first-seconds](first-seconds.md): The first seconds after a stall
 - [pausing-twins](pausing-twins.md): Pausing twins, and what else a stall cost
 - [feeding-leaders](feeding-leaders.md): Feeding the leaders in a backlog
 
