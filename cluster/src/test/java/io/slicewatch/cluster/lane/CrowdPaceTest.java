@@ -60,7 +60,8 @@ class CrowdPaceTest {
       }
       second += 2;
       long commonNs = SECONDS.toNanos(second - lagSeconds);
-      pace.review(CoreUse.IDLE, commonNs, commonNs - SECONDS.toNanos(waitSeconds), SECONDS.toNanos(second));
+      pace.review(
+          CoreUse.IDLE, commonNs, commonNs - SECONDS.toNanos(waitSeconds), SECONDS.toNanos(second));
     }
     return NANOSECONDS.toMillis(pace.periodNs());
   }

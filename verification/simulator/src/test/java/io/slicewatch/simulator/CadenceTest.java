@@ -139,7 +139,9 @@ class CadenceTest {
     IntBinaryOperator framesOfEachIn10s =
         (percentLost, afterSeconds) -> {
           for (int i = 0; i < emitters.size(); i++) {
-            world.network().losePackets(cluster.map().log(0).primary().node(), 100 + i, percentLost);
+            world
+                .network()
+                .losePackets(cluster.map().log(0).primary().node(), 100 + i, percentLost);
           }
           for (int half = -2 * afterSeconds; half < 20; half++) {
             if (half == 0) {

@@ -150,7 +150,8 @@ public final class Payback {
    * @param connections those of the lanes that it leads or backs, each of which would need another
    * @param othersHaveRoom if not, they would turn sources away, and every rule waits for those
    */
-  boolean paysToEvict(Member node, int connections, boolean othersHaveRoom, double secondsSuspected) {
+  boolean paysToEvict(
+      Member node, int connections, boolean othersHaveRoom, double secondsSuspected) {
     double lost =
         SECONDS_OF_A_SUSPICION
             + UNSEEN_DELAY_SECONDS * secondsSuspected
