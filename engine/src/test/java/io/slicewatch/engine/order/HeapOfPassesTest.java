@@ -11,6 +11,7 @@ import io.slicewatch.engine.memory.HeapTileFiles;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.rows.EngineSink;
+import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
@@ -176,6 +177,29 @@ event order(a: key, k: key) event ship(a: key) with k from last order by a withi
 
       assertThat(requireNonNull(rig.engine.sieve()).taken(0)).isEqualTo(60_000);
       assertThat(requireNonNull(rig.engine.sieve()).bytes()).isLessThan(1 << 20);
+    }
+  }
+
+  /** So many rules are several families, and an event is a match for each. */
+  @Test
+  void aBacklogOfEventsWithManyMatchesKeepsTheSievesArrays() {
+    try (Rig rig = new Rig(200, "per k { expect open followed by pay within 1h }")) {
+      rig.router.setTiming(MS, MS, Tags.NONE);
+      for (int i = 0; i < 100_000; i++) {
+        boolean pays = i / 1000 % 2 == 1;
+        rig.emit(pays ? "pay" : "open", "k" + i % 1000, AT_NS + 1500L * i);
+      }
+      rig.flush();
+      Sieve sieve = requireNonNull(rig.engine.sieve());
+      long mostBytes = 0;
+      do {
+        assertThat(sieve.bytes()).isGreaterThanOrEqualTo(mostBytes / 2);
+        mostBytes = Math.max(mostBytes, sieve.bytes());
+        rig.inbox.release(rig.engine::cutNs, 4 << 20);
+      } while (rig.inbox.advance(rig.sink, _ -> AT_NS + 140 * MS));
+
+      assertThat(sieve.taken(0)).isGreaterThan(90_000);
+      assertThat(mostBytes).isBetween(1L << 20, 8L << 20);
     }
   }
 
