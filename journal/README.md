@@ -172,6 +172,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [one-scheduler](one-scheduler.md): One rule for a shard's CPU
 - [rehearsal](rehearsal.md): A node rehearses before it takes work
 - [event-path](event-path.md): How far tuning can take the main job
+- [a-tenth](a-tenth.md): Keeping up with memory for a tenth
 - [tiles-measured](tiles-measured.md): Tiles on real nodes: what the first runs showed
 - [first-seconds](first-seconds.md): The first seconds after a stall
 - [pausing-twins](pausing-twins.md): Pausing twins, and what else a stall cost

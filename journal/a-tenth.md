@@ -21,14 +21,14 @@ The first run, at 150 s. The counts are for one copy and 10 s, in which it gets 
 
 | Version | Open holds sent to tiles | Cores of two | Twin behind | p99 of the last periods of 5 s |
 |---|---|---|---|---|
-| Before | 385,000 to 430,000 | 2.0, of which a twin that rests gets too little | 45 s, twice | 1.4 to 2.3 s |
+| Before | 385,000 to 430,000 | 2.0, of which a twin that rests gets too little | Up to 45 s | 1.4 to 2.3 s |
 | Reads into a kept buffer, and the sieve's arrays out of the rows' budget | 250,000 to 380,000 | 2.0 | 13 s | 1.5 to 2.1 s |
 | And the new choice of pages | 50,000 to 210,000 | 1.6 | Level | 0.9 s |
 
 | Cause | Change | Its own gain |
 |---|---|---|
 | The sieve's arrays counted against the rows' budget, though they are on the heap and within its shares | They no longer count | 34 of 134 MiB |
-| Each read made an array, a path and a search for its block, and read one block | One buffer, a guess at the block, one channel for a run of reads, and one read for blocks within 2 KiB | Reads had been 39% of 400 MB/s of garbage, and are now under 3% of 125. In `TileReaderTest` 4,000 rows take under 200 reads. No gain in CPU showed |
+| Each read made an array, a path and a search for its block, and read one block | One buffer, a guess at the block, one channel for a run of reads, and one read for blocks within 2 KiB | Reads had been 39% of the two nodes' 400 MB/s of garbage, and are now under 3%. In `TileReaderTest` 4,000 rows take under 200 reads. No gain in CPU showed |
 | A page under 3 s old counted as busy. Settled holds so kept a third of the rings, and open ones left in their place | A young page counts as busy as its shape is, rows that came back included. Uses are counted for each row that is left | With the next, the last row above |
 | Each copy sent its own cheapest page as soon as memory was full, however dear | The heat that may go rises with how far the node is over its budget | It also uses 12 to 20 MiB of the slack above the budget |
 | Means of uses halved at every survey, and a tight copy surveys in every pass | They fade with time | Read from the code |
@@ -76,7 +76,7 @@ A read had cost about 35 µs, half of it for putting a thread to sleep and wakin
 
 | Not built | Why |
 |---|---|
-| A larger share of a small node for rows | It would end the traffic to disk, but only by making the tenth a sixth. A node is resident at 950 MB of 1,300, and the rest is the reserve for overruns |
+| A larger share of a small node for rows | It would end the traffic to disk, but only by making the tenth a larger part. A node is resident at 950 MB of 1,300, and the rest is the reserve for overruns |
 | Asking the directory only for keys that the rings lack | It is sound where a ring's row shares a rule with every kind of row in the tiles, since an instance is in one place. But new holds and returning rows are two thirds of the look-ups left once busy keys are asked only once, and asking the rings costs about what the other third does |
 | Pouring pages at three quarters full | It copies each row three times, to save an eighth of the open holds' room |
 | Letting an instance expire in its tile | In `long-lived` with a quarter, the rows nearest their deadline stay. Under 15,000 came back in each 10 s until 250 s, when the run ended. A longer run would write about half of them twice. It needs sums by deadline in each tile, and a test of expiry in every reader |
@@ -100,5 +100,5 @@ Shares of a node in the second short run, from 205 s to 225 s, at 0.87 of a core
 | The collector | 8% |
 | Copying rows out, and ending them | 6% |
 
-- The directory grows by 3 bytes a row for ever. Past about 400 s of this load it would fill the budget, and the cluster would refuse events.
+- The directory grows by 3 bytes a row for ever. By arithmetic it would fill the budget after 420 s of this load, and soon after the cluster would refuse events.
 - While twins trail, a heap of 392 MB has 220 live, and the collector takes 0.15 to 0.2 of a core on each node.

@@ -19,7 +19,7 @@ The choices below were reasoned. [The runs on real nodes](tiles-measured.md) cam
 | Pages go by their uses for each row and second | By the time of their last use | With 10% of events on old keys, no page is ever idle |
 | Sources and shapes by 64-bit hashes | A table in each tile | Folds and moves copy rows without decoding them. It costs 5 bytes a stamp |
 | Rows that come back have rings of their own | The usual rings | Old times among new ones would have every page searched for deadlines in every pass |
-| Plain reads, shared among threads once one is slow | io_uring | It is not allowed everywhere |
+| Plain reads, shared among threads once one is slow. [Now the kernel fetches them](a-tenth.md#with-no-page-cache) | io_uring | It is not allowed everywhere |
 | Files travel as chunks of the snapshot | New messages | Transfers keep their pacing and retries |
 
 ## What went wrong

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** A pass is sized by the matches that the last one had for each event.
 
-**Test.** TESTNAME
+**Test.** `HeapOfPassesTest.aBacklogOfEventsWithManyMatchesKeepsTheSievesArrays`.

@@ -838,3 +838,5 @@ read only by its author.
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
 | [N8050](N8050-a-quiet-source-holds-up-each-round.md) | fixed | a quiet source held up each round of a backlog |
 | [N8051](N8051-an-old-tag-loses-its-proof.md) | fixed | after a stall, events with a tag could race all the same |
+| [N8150](N8150-every-pass-on-a-small-node-dropped-its-arrays.md) | fixed | on a small node every full pass dropped its arrays, and the collector kept it behind |
+| [N8151](N8151-twins-on-small-nodes-trail-for-good.md) | open | on small, busy nodes the twins may trail for minutes |
