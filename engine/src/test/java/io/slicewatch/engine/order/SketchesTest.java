@@ -11,9 +11,11 @@ import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Tags;
 import io.slicewatch.wire.Varints;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -108,14 +110,54 @@ final class SketchesTest {
   }
 
   @Test
+  @KnownBug("N7902")
+  void aBusyRuleThatTheSieveCannotTakeHasNoCrowd() {
+    run(false, 375, i -> i % 2 == 1 ? "note" : "hold");
+
+    assertThat(verdicts).isEmpty();
+  }
+
+  @Test
   void aRuleThatTheSieveCannotTakeMakesNoCrowdForTheOthers() {
     run(false, 375, i -> i % 1000 == 1 ? "note" : "hold");
 
     assertThat(verdicts).isEmpty();
   }
 
-  /** Every even event is of one account. */
+  @Test
+  void aCopyThatIsBehindStaysAWholeRaceAwayFromItsFrontier() {
+    Inbox inbox = fill(false, 200, _ -> "hold");
+    TraceSink sink = new EngineSink(engine, new Crowds());
+    TraceSink behind =
+        (TraceSink)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {TraceSink.class},
+                (_, method, arguments) ->
+                    method.getName().equals("isBehind") ? true : method.invoke(sink, arguments));
+    long frontierNs = START_NS + 2000 * MS;
+
+    advance(inbox, behind, frontierNs);
+    assertThat((frontierNs - engine.cutNs(0)) / MS).isBetween(400L, 600L);
+    advance(inbox, sink, frontierNs + 1);
+    assertThat((frontierNs - engine.cutNs(0)) / MS).isBetween(199L, 201L);
+    assertThat(verdicts).isEmpty();
+  }
+
+  private void advance(Inbox inbox, TraceSink sink, long frontierNs) {
+    for (boolean more = true; more; decodedAround += sieve.decodedAround()) {
+      inbox.release(engine::cutNs, 2 << 20);
+      more = inbox.advance(sink, _ -> Math.min(END_NS, frontierNs), _ -> frontierNs);
+    }
+  }
+
   private void run(boolean spills, int boundMs, IntFunction<String> types) {
+    advance(fill(spills, boundMs, types), new EngineSink(engine, new Crowds()), Long.MAX_VALUE);
+    PROGRAM.rules().forEach(rule -> assertThat(engine.cutNs(rule.index())).isEqualTo(END_NS));
+  }
+
+  /** Every even event is of one account. */
+  private Inbox fill(boolean spills, int boundMs, IntFunction<String> types) {
     Inbox inbox = new Inbox(PROGRAM, sources, spills ? new CrowdsTest.HeapSpill() : null);
     inbox.limitCrowds(32 << 20, 2);
     SourceNames names = new SourceNames();
@@ -135,11 +177,6 @@ final class SketchesTest {
         router.clear();
       }
     }
-    TraceSink sink = new EngineSink(engine, new Crowds());
-    for (boolean more = true; more; decodedAround += sieve.decodedAround()) {
-      inbox.release(engine::cutNs, 2 << 20);
-      more = inbox.advance(sink, _ -> END_NS, _ -> Long.MAX_VALUE);
-    }
-    PROGRAM.rules().forEach(rule -> assertThat(engine.cutNs(rule.index())).isEqualTo(END_NS));
+    return inbox;
   }
 }
