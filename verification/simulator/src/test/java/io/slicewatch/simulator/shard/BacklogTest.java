@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -173,6 +174,35 @@ class BacklogTest {
     rig.run(5);
     assertThat(rig.violated("sound", "id")).containsExactlyInAnyOrderElementsOf(planted);
     assertThat(rig.inconclusive()).isEmpty();
+  }
+
+  /** A feed keeps what it has routed for a session, in the room that leaders need. */
+  @Test
+  void aTwinThatPausesEndsItsSessions() {
+    rig.world.costs().startCounting();
+    play(RATE, 4);
+    rig.world.costs().setPrices(Duration.ofSeconds(1).toNanos(), 0);
+    play(RATE, 5);
+    Map<Long, Subscription> lastByCopy = new HashMap<>();
+    List<Boolean> pausesKeptSession = new ArrayList<>();
+    rig.world
+        .network()
+        .addObserver((_, to, message) -> {
+          if (message instanceof FeedMessage.Subscribing node && to.id() == 0) {
+            for (Subscription each : node.subscriptions()) {
+              Subscription last = lastByCopy.put(each.copy(), each);
+              if (last != null && last.windowBytes() > 0 && each.windowBytes() == 0) {
+                pausesKeptSession.add(last.session() == each.session());
+              }
+            }
+          }
+        });
+    stallShards();
+    play(RATE, 20);
+    resumeShards();
+    play(RATE, 5);
+
+    assertThat(pausesKeptSession).containsOnly(false);
   }
 
   @Test
