@@ -203,6 +203,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [checks-restored](checks-restored.md): Checks that had been loosened, and pages that disagreed
 - [second-reading](second-reading.md): A second reading of the tests that changed for 0.3.0
 - [fault-check](fault-check.md): Judging a cluster from outside
+- [behind-changes-nothing](behind-changes-nothing.md): Does being behind change anything but the time?
 - [every-history](every-history.md): One oracle for gaps and races
 - [test-drivers](test-drivers.md): Test drivers, saved runs, and a review of changed checks
 - [names-and-layers](names-and-layers.md): Names of classes, and layers of packages

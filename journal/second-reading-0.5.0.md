@@ -61,3 +61,35 @@ None of these has been restored.
 | The simulator's proxy | It no longer repeats the posts of numbered clients that state waits, since five seeds failed on a documented gap. It should repeat them, and the oracle allow that gap |
 | The outside check of lists of instances | It owes an instance only up to the first page's `as_of`, as the manual has said since N6058 |
 | `LoggedOverflowsTest` | Its old cases are as strict. No unit test needs `GapPool` to call `sourceFor` |
+
+## The work on catching up
+
+A model read what the others changed from 6464c5bd on, as it arrived, with the product's code. It ran the [record check and fresh seeds](behind-changes-nothing.md) on several of the builds.
+Its own changes are marked, and had no second reader.
+
+### Found in the product
+
+| Change | Finding | Now |
+|---|---|---|
+| Sources of a crowded lane sit out the silence of both its nodes | A source that was only cut off from those two found its detour late. Alerts took 19.8 s where they had taken 4.8, and a source wait of 15 s made a false `silent` gap | The gap is fixed, with `CutOffFromAPairTest`. Such alerts still come later than they did, as the manual says |
+| A slower pace for a backlog that yields | It broke P646's bound | Three times real time, and never with posted types |
+| A paused twin took no copy while its leader was late | It could trail without limit, against P653 | It takes one at three minutes |
+| Admission was updated after the entry's end | A disk that had just filled let the frontier move once more. `PostedBridgesTest` failed in CI | Updated before as well |
+| New logs are placed by count | Five nodes on one machine got the verdict log on two of their three voters. `LostVerdictsTest` failed in CI, since no controller was left to give them up | Ties are broken away from voters. The test is unchanged |
+
+### Changed tests
+
+| Test | Finding |
+|---|---|
+| `SieveIsInvisibleTest` | **Looser in one way.** It reshuffles at most 500 times at one cut, since some fresh cases walked at random for minutes, before these changes too. A rule that could not get on under endless reshuffling would pass |
+| `SlowNodeTest`, the new case with many sources | Its limit was first set to 2.1 s after a failure. It now compares with a node that is evicted. Both miss 2 s |
+| `BacklogTest`, the new case of a twin that trails | Changed with the product, to demand two transfers |
+| `TileSetTest` | Three checks of layers, which are gone, were replaced by checks as strict |
+| `ScoutDutyTest` | One case moved to `FirstCopiesTest` |
+| `HeapOfPassesTest`, `WideBoundsTest`, `SketchesTest` | New inputs, so that they still reach their paths. The same assertions. `SketchesTest` has a new known bug, N7902 |
+| `RacingShards` | It waits for room, as a copy does |
+| `BacklogTest`, `SmallDisksTest` | Stricter: three cases are no longer expected to fail, one by the reader's own fix. What is left of N7305 has a new case |
+| `PlanterTest` | One more assertion |
+| `PortTest` | A new case came and went with its mechanism |
+| `FitnessReviewTest`, `BalancerTest`, `LaneLevellerTest`, `SlowNodeTest`'s old cases, `StalledClusterTest`, `TimeScanTest`, `ProtocolTest`, and the fakes | New arguments or shared helpers. No assertion changed |
+| The record check of lists of instances (the reader's own) | It owes an instance only up to the first page's `as_of`, as the manual says. It now also refuses a row from after that |

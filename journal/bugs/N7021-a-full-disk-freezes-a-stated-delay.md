@@ -25,6 +25,7 @@ The first part makes no violation false: it is the same bound that holds in calm
 | Following the watermark under any backpressure | The horizon then moves, and may pass an event between two retries. Staying a delay behind the common frontier leaves room for those |
 
 **Tests.** `SmallDisksTest.soIsOneThatOutgrowsThemWithinAStatedDelay`, which was expected to fail, and `BatchedPostsTest.fullDisksTakeAPostForItsOldEventAndThenJudgeAllThatTheyHold`. Both fail without the fix.
+On real nodes, in one run each, the old build stopped at 209 of 300 violations with a lag of 99 s and growing. The new one gave all 300, and no `late` gap.
 
 **Left.** Alerts of the delayed types come in bursts, about one delay apart, for as long as a delay's events do not fit on the disks.
 A copy must still hold a delay's input before it can judge any of it. If that fits neither in its memory nor on its disk, it waits for room, and `status` names its node.

@@ -20,6 +20,12 @@ final class LogSpreader {
   /** A second backup of one node's lanes is worse than one backup more than others have. */
   private static final int WEIGHT_OF_A_PAIR = 2;
 
+  /**
+   * This breaks ties away from the voters, so that the loss of the verdict log's two nodes leaves a
+   * controller that can be told to give them up.
+   */
+  private static final double WEIGHT_OF_A_SEAT = 0.001;
+
   private final MovePlan plan;
   private final Map<Integer, Double> led = new HashMap<>();
   private final Map<Integer, Double> backed = new HashMap<>();
@@ -74,7 +80,11 @@ final class LogSpreader {
   }
 
   private Optional<Member> primaryFor(int log) {
-    return plan.emptiest(plan.cost.ofPrimary(log), MovePlan.NOBODY, node -> toLead(log, node));
+    List<Integer> shunned = log == LogChain.VERDICTS ? plan.map().voters() : List.of();
+    return plan.emptiest(
+        plan.cost.ofPrimary(log),
+        MovePlan.NOBODY,
+        node -> toLead(log, node) + (shunned.contains(node.id()) ? WEIGHT_OF_A_SEAT : 0));
   }
 
   private Optional<Member> backupFor(int log, Member primary) {

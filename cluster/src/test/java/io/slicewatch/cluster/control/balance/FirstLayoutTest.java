@@ -1,16 +1,21 @@
 package io.slicewatch.cluster.control.balance;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.slicewatch.cluster.control.Voters;
+import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Settings;
 import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** However its nodes have joined, a new cluster needs no move when its load comes. */
 class FirstLayoutTest {
@@ -42,6 +47,22 @@ class FirstLayoutTest {
   @CsvSource({"2,4,3", "3,4,3", "2,6,4", "5,6,4"})
   void newLanesStartOnTheNodesThatHaveNone(int first, int nodes, int cores) {
     assertThat(lanesByNode(grown(first, nodes, cores, 1), 0)).hasSize(nodes).containsOnly(2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void mostVotersOutliveTheVerdictLogsTwoNodes(int cores) {
+    ClusterMap map = ClusterMap.empty(Settings.defaults(1));
+    for (int id = 0; id < 5; id++) {
+      map = map.with(Member.of(id, "node-" + id, "m", cores, 4L << 30));
+    }
+
+    map = Sizing.layOut(map.withSeats(Voters.choose(map.members(), List.of())));
+
+    assertThat(map.voters()).hasSize(3);
+    assertThat(pairOf(requireNonNull(map.log(LogChain.VERDICTS))))
+        .filteredOn(map.voters()::contains)
+        .hasSizeLessThan(2);
   }
 
   private static Model grown(int first, int nodes, int cores, int secondsApart) {

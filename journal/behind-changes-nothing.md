@@ -1,0 +1,44 @@
+# Does being behind change anything but the time?
+
+It must not: a cluster that works off a backlog owes the same verdicts as one that keeps up. Two checks ask this. A model ran them and traced their failures.
+
+## The record check, on real processes
+
+Clients record all that they send and get back, and a checker works out the truth from that alone. Nine scenarios put three nodes behind, by pauses, kills, outages, stragglers, restarts or a lost disk.
+A run has 0.3 to 2.6 million events, and takes three or four minutes. Nodes and clients shared three cores, so no timing here is a benchmark.
+
+On 6464c5bd all nine failed, in one run each. **None lost an event or gave a false violation.**
+
+| What failed | Cause | Now |
+|---|---|---|
+| Instances missing from a list | The checker was older than the rule that a list ends at its first page's `as_of` | The checker is corrected. Its new check of later pages was first too strict, and failed once: they need only reach the list's end |
+| Needless `late` in the middle of a run, in four scenarios | [N8250](bugs/N8250-a-stated-wait-counts-twice.md) | Fixed |
+| 443 `crowded` after a pause | N8250 gave one post a bound of 1.8 s | Not seen since |
+| Four withdrawals and two 429s, under mixed faults | A stated wait, with the uncertainty of a paused node. The 429s came in a partition and a pause | Not seen in two later runs |
+| `late` in a run's first second | A type's first post on a cold node is a newcomer, as the manual says | **Most runs still fail by this.** The check was not loosened |
+| A few `race` suspects | A deadline's bound is rounded up to a power of two | As documented |
+| A resolution that came twice | It is stored again after a later violation | As documented |
+| A twin over 45 s behind | It rests while its leader is late | As documented, up to three minutes |
+
+Thirteen runs on later builds, of eight scenarios, lost nothing and gave no false violation either. Three passed, and the others failed only by the last four rows, or as below.
+
+Not traced:
+
+- Sources that are born in a silent outage get 330 to 370 needless `clock` gaps, and alerts about 90 s late. It is the same before and after this work (three runs). Three cores may be the cause.
+- One `status` under mixed faults showed a lag of 105 s and named no wait.
+
+## The simulator
+
+Seeds from 15,000,000,000 on make shards take their input slowly, so that every drawn workload and fault meets a backlog. The invariant `BEING_BEHIND_COSTS_ONLY_TIME` names what such a run owes.
+
+The first design charged the time to the shard's actor. That made it miss its heartbeats, and gave hangs that no real node has. Input is now handed over in slices, and the actor stays responsive.
+
+| Build | Seeds | Failed |
+|---|---|---|
+| Before the work on catching up | 60 | 1, with a needless suspect of a `window:` |
+| Half way through it | 300 | 2 of that kind, and 1 withdrawal for a real newcomer whose bound of 1.15 s is beyond what the oracle allows |
+
+No failure was a false or lost violation. The seeds are 15000000038, 15000002125, 15000002270 and 15000002022, on those builds. It is not shown that they would also fail without the backlog.
+Seed 15000001030 had two meanings of one name after a restore, as in N6953. **No planted bug shows that the new invariant has teeth.**
+
+`SieveIsInvisibleTest` failed 6 of 4,009 fresh cases. In four, the sieved and the plain engine stop at different cuts after the trace's end, and the test compares what follows. Two were N7903, a delay.
