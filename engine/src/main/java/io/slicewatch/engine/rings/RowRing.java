@@ -91,6 +91,9 @@ final class RowRing {
   /** How many rows have not ended. Some of them may have expired. */
   long rows;
 
+  /** How many rows it has ever been given. */
+  long admitted;
+
   /** How many uses its pages had before they were dropped, since the evictor last looked. */
   long usesOfDroppedPages;
 

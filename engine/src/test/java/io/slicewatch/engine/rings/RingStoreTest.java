@@ -66,6 +66,26 @@ class RingStoreTest {
   }
 
   @Test
+  void aCountFollowsARowThatReplacesAnExpiredOneAtTheSameCut() {
+    try (HoldRings holds = new HoldRings(OTHERS.substring(0, OTHERS.indexOf("rule total")), true)) {
+      holds.step("hold", 0, 1);
+      holds.step("hold", 0, 2);
+      holds.advance(60 * SECOND);
+      holds.step("hold", 0, 3);
+      holds.advance(60 * SECOND);
+      assertThat(holds.engine.rows()).isEqualTo(1);
+
+      long hash = holds.rings().rowHash(0, Keys.pack(holds.spelling.apply(1)), 0);
+      byte[] key = Keys.pack(holds.spelling.apply(1));
+      RuleFamily family = Objects.requireNonNull(holds.rings().families().of(0));
+      holds.rings().handOver(hash, holds.rings().find(hash, family, key, 0, key.length), 0);
+      holds.step("hold", 0, 4);
+
+      assertThat(holds.engine.rows()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void aFewLongLivedRowsDoNotKeepTheirPages() {
     try (HoldRings holds = new HoldRings(CHILDREN, true)) {
       for (int second = 0; second < 300; second++) {
