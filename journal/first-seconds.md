@@ -35,12 +35,13 @@ A source that is born in an outage has reached no lane, so only a wait keeps it 
 | Its machine could be reached meanwhile | The kernel's stamp on a frame that came in the middle. A paused virtual machine or a cut link gives none |
 | No node has dropped or refused a call since the outage began, or restarted | The listener's own count of drops |
 | Every node's queue is empty now, with no crowd waiting for TLS, and it no longer hangs up for doubt of its clock | It says so, at level 4 |
+| Every node knows the time to 15 ms | An agent brings a new emitter only once it has a good reading. So a stall of a minute gets the full wait |
 | The wait for an earlier outage was over | |
 
 A newcomer has then been answered or hung up on. It calls again within 0.4 s, and has 0.3 s more, as any new source does in calm. An HTTP client's post is in the same queue.
 In any other case the full wait stands. So does it in a large cluster, where every lane would ask every node. Known sources are not concerned, since no frontier ever passes their promises.
 
-**What is not covered:** a newcomer that knows only one node, whose machine was out of reach just while the others' processes stood still. Without the stall, that source was late before too.
+**What is not covered:** an agent that gets no reading within about 8 ms in its 25 tries. And a newcomer that knows only one node, whose machine was out of reach just while the others' processes stood still. Without the stall, that source was late before too.
 
 | Option | Why not |
 |---|---|
@@ -99,5 +100,6 @@ What could go was the excess. After 10 s the widest late bound is about 40 ms, w
 ## Wrong guesses
 
 - That the short wait alone was a gain. After 60 s it ended before any source had a reading, and the frontier leapt to the present. An old test of the lane's load caught that.
+- That every newcomer calls as soon as it is answered. An agent first reads the clock, which I saw only when I went to try one. The wait had been shortened for long stalls too, and its test had demanded that.
 - That a twentieth of the backlog was a harmless patience. Other rules then waited over 10 s for a dead source, and the test of that failed. It is a thirtieth.
 - That a kill was slow for the reading of heads. That takes 30 to 200 ms.

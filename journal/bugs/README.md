@@ -778,7 +778,7 @@ read only by its author.
 | [N7802](N7802-two-rules-fill-the-memory.md) | fixed | two rules that filled the memory together stopped intake for good |
 | [N7803](N7803-a-dismissal-waits-behind-the-backlog.md) | partly fixed | a dismissal that would free memory waits behind the backlog |
 | [N7804](N7804-the-heaps-bounds-do-not-add-up.md) | open | the bounds on a node's queues add up to more than its heap |
-| [N8000](N8000-a-long-stall-doubles-the-bounds.md) | fixed | after a long stall the nodes' own error doubled the bounds, and made gaps |
+| [N8000](N8000-a-long-stall-doubles-the-bounds.md) | partly fixed | after a long stall the nodes' own error doubled the bounds, and made gaps |
 | [N8001](N8001-a-storm-of-questions-for-the-time.md) | fixed | after a stall, every source asked for the time a hundred times a second |
 | [N8002](N8002-sources-are-overdue-as-they-return.md) | fixed | after a stall, a source that was a moment slower than the rest was overdue |
 | [N8003](N8003-rounds-of-credit-wait-for-readings.md) | fixed | rounds of credit waited for a few sources' readings of the clock |

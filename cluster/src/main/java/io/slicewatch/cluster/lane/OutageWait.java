@@ -19,7 +19,16 @@ import java.util.Set;
  */
 public final class OutageWait {
   /** Asks a node's desk whether it has served all who called since a time. Level 4. */
-  public record AskServed(long sinceNs) implements LaneMessage {}
+  public record AskServed(long sinceNs) implements LaneMessage {
+    /** An agent brings a new emitter only once it has a reading within about 20 ms. */
+    private static final long SURE_NS = 15_000_000;
+
+    boolean isMetBy(Context node, ClusterClock clock) {
+      return !clock.hasJustLeapt()
+          && clock.errorNs() <= SURE_NS
+          && node.hasServedCallersFor(clock.nowNs() - sinceNs);
+    }
+  }
 
   /** It has. Any other answer is silence. */
   public record Served(long sinceNs) implements LaneMessage {}

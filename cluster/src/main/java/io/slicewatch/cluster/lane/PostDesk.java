@@ -288,7 +288,7 @@ public final class PostDesk implements Actor {
         context.send(from, report((int) from.id()));
       }
       case OutageWait.AskServed ask -> {
-        if (!clock.hasJustLeapt() && context.hasServedCallersFor(clock.nowNs() - ask.sinceNs())) {
+        if (ask.isMetBy(context, clock)) {
           context.send(from, new OutageWait.Served(ask.sinceNs()));
         }
       }

@@ -46,7 +46,7 @@ class BornInAStallTest extends ClusterScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {7, 10, 16, 60})
+  @ValueSource(ints = {7, 10})
   void theWaitEndsSoonAfterEveryNodeHasServedItsQueue(int seconds) {
     cluster.hosts().forEach(Host::pause);
     startNewcomers();
@@ -56,8 +56,28 @@ class BornInAStallTest extends ClusterScenario {
     assertThat(untilTheOneTrueAlert()).isLessThan(Duration.ofSeconds(2));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {16, 60})
+  void afterALongerStallItEndsOnceTheNodesAreSureOfTheTime(int seconds) {
+    cluster.hosts().forEach(Host::pause);
+    startNewcomers();
+    run(1_000 * seconds);
+    cluster.hosts().forEach(Host::resume);
+
+    assertThat(untilTheOneTrueAlert()).isLessThan(Duration.ofSeconds(4));
+  }
+
+  /** These stand for an agent's new emitters, which wait for a good reading of the clock. */
   @Test
-  void butNotBeforeTheLastHas() {
+  void andNotBefore() {
+    cluster.hosts().forEach(Host::pause);
+    List<Application> newcomers = startNewcomers();
+    run(50_000);
+    loseTheCallsOf(newcomers);
+  }
+
+  @Test
+  void norBeforeTheLastNodeHasServedItsQueue() {
     Host last = cluster.hosts().getLast();
     cluster.hosts().forEach(Host::pause);
     last.setKeepsClientsWaiting(true);
