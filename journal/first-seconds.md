@@ -32,7 +32,7 @@ A source that is born in an outage has reached no lane, so only a wait keeps it 
 | Condition | Evidence |
 |---|---|
 | The lane's own process stood still for all but 2 s of the outage | The time between its ticks |
-| Its machine could be reached meanwhile | The kernel's stamp on a frame that came in the middle. A paused virtual machine or a cut link gives none |
+| Its machine could be reached meanwhile | The kernel's stamp on a frame that came in the middle. A paused virtual machine or a cut link gives none. Nor does a source that sends to the end, since only a socket's last bytes have a stamp |
 | No node has dropped or refused a call since the outage began, or restarted | The listener's own count of drops |
 | Every node's queue is empty now, with no crowd waiting for TLS, and it no longer hangs up for doubt of its clock | It says so, at level 4 |
 | Every node knows the time to 15 ms | An agent brings a new emitter only once it has a good reading. So a stall of a minute gets the full wait |
