@@ -46,6 +46,8 @@ Together they took 90 s of backlog in the simulator from 14.1 s to 3.9, which is
 
 A source that was closing asked for a prompt answer to every frame, and for the time, though no answer could end its close. It now does so only for its last records. Writes of answers fell from about 170 ns an event to 70, between two runs that also differ in the ways above.
 
+[Blocks of 3.5 s](lanes-in-a-backlog/longer-blocks.patch), as in calm, need 29% fewer rounds. In the model lanes then took 0.67 of their calm cost for an event, against 0.71, and shards spilled a little. That is within what runs differ by, so blocks stay at 2.5 s.
+
 ## The pace
 
 Lanes that fast starved the shards, whose threads have a lower priority: in the model's first 11 s, 40 s were logged and 10 judged. The cores that the lanes left afterwards were of no use to a range's one thread.
@@ -123,6 +125,20 @@ It holds 460,000 events, which is 46 s of a source that emits 10,000 a second. T
 | 64 MiB by default | A spool goes to the first folder with room for all of it. A container has 64 MiB of shared memory, so every spool there would move to a disk, whose write-back stalls `emit`. And shared memory counts against an application's limit |
 | Growing beyond 32 MiB where the volume has plenty | The volume does not tell that limit, so an outage could get the application killed |
 | Smaller records | 73 bytes would have to be 51. Of the header's 32, the sender needs 16 for times and bounds, and every adopter reads the format |
+
+## Five minutes
+
+One run each. The small ones have two nodes and the load on the same two cores, at 60,000 events/s from 3,000 sources. They show waits and verdicts, and no speed. Other changes of the same day are in each later row.
+
+| Size | Build | Logged | Judged | |
+|---|---|---|---|---|
+| Full | Before | 1.3 times the load | 0.12 times | Stopped |
+| Small | Rounds of one tick | 260 s in 32 | 23 s in 32 | Stopped. The frontier ran on without sources that were slow to come back, which faster rounds made worse |
+| Small | With the pace, and lanes that wait for those sources | After 82 s | After 85 s | One suspect: [N8051](bugs/N8051-an-old-tag-loses-its-proof.md) |
+| Full | The same, with cheaper passes | 2.1 times, on 3.85 cores | 1.15 times, once it had begun | Stopped. The longest pause was 286 ms, and no lane moved |
+| Small | With that fix, and quieter closes | After 51 s | After 52 s | Every verdict was right, with no gap |
+
+**Why lanes logged only 2.1 times the load at full size, where they may go at three, was not traced.** Ten of the 12 cores were busy, and all 40,000 sources were closing.
 
 ## What stands in the way
 
