@@ -15,7 +15,6 @@ import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Tags;
 import io.slicewatch.wire.Varints;
-import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -128,13 +127,7 @@ final class SketchesTest {
   void aCopyThatIsBehindStaysAWholeRaceAwayFromItsFrontier() {
     Inbox inbox = fill(false, 200, _ -> "hold");
     TraceSink sink = new EngineSink(engine, new Crowds());
-    TraceSink behind =
-        (TraceSink)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {TraceSink.class},
-                (_, method, arguments) ->
-                    method.getName().equals("isBehind") ? true : method.invoke(sink, arguments));
+    TraceSink behind = new EngineSink(engine, sink.crowds(), true);
     long frontierNs = START_NS + 2000 * MS;
 
     advance(inbox, behind, frontierNs);

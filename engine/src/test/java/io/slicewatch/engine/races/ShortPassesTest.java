@@ -108,11 +108,11 @@ final class ShortPassesTest {
     List<Stamped> events = new ArrayList<>();
     for (int key = 0; key < KEYS; key++) {
       Map<String, Object> fields = Map.of("g", "g" + key / 2, "k", "k" + key);
-      long startNs = RandomCase.START_NS + key / 2 * 100 * MS + random.nextLong(300 * MS);
+      long startNs = RandomCase.START_NS + 100 * MS * (key / 2) + random.nextLong(300 * MS);
       events.add(stamped("open", startNs, fields, random));
       for (int left = random.nextInt(3); left > 0; left--) {
         long timeNs =
-            startNs + random.nextInt(2) * 2000 * MS + random.nextLong(-300 * MS, 300 * MS);
+            startNs + 2000 * MS * random.nextInt(2) + random.nextLong(-300 * MS, 300 * MS);
         events.add(stamped(TYPES.get(random.nextInt(TYPES.size())), timeNs, fields, random));
       }
       events.add(stamped("probe", startNs + PROBED_AFTER_NS, fields, random));

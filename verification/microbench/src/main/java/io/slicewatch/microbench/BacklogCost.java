@@ -38,8 +38,8 @@ public final class BacklogCost {
     EXPIRING,
     /** Captures and releases name only the hold, and there is no running total. */
     HOLD_ONLY,
-    /** One rule with a window, of which the sieve takes no step. */
-    WINDOW;
+    /** One rule that stores the times of events, of which the sieve takes no step. */
+    STORED_TIMES;
 
     String text() {
       String four = TrafficMix.fourRules();
@@ -47,7 +47,7 @@ public final class BacklogCost {
         case TALLYFIN -> four + SieveComparison.TOTAL;
         case EXPIRING -> TALLYFIN.text().replace("after 3m", "after 4s");
         case HOLD_ONLY -> four.replaceAll("(capture|release)\\(account: key,", "$1(");
-        case WINDOW ->
+        case STORED_TIMES ->
             four.substring(0, four.indexOf("rule "))
                 + "rule held_once per hold { expect hold or capture at most 2 times in any 5s }";
       };
@@ -66,6 +66,7 @@ public final class BacklogCost {
   private final List<PositionRange> ranges;
   private final List<Arrival> arrivals = new ArrayList<>();
   private final long memoryBytes;
+  private boolean isBacklog;
 
   private BacklogCost(Rules rules, long memoryBytes) {
     RuleSet compiled = RuleSet.compile(rules.text());
@@ -85,6 +86,7 @@ public final class BacklogCost {
     Rules rules = Rules.valueOf(arguments[0].toUpperCase(Locale.ROOT));
     int[] numbers = List.of(arguments).stream().skip(1).mapToInt(Integer::parseInt).toArray();
     BacklogCost cost = new BacklogCost(rules, (long) numbers[4] << 30);
+    cost.isBacklog = numbers[2] > 0;
     cost.generate(numbers[0], numbers[1], (int) (numbers[2] * MS), (int) (numbers[3] * MS));
     for (int round = 0; round < ROUNDS; round++) {
       for (int shard = 0; shard < RANGES.size(); shard++) {
@@ -121,7 +123,7 @@ public final class BacklogCost {
       engine.useSieve();
       Inbox inbox = new Inbox(program, sources, null);
       inbox.limitCrowds(memoryBytes / 32 * 3, COPIES_ON_A_NODE);
-      EngineSink sink = new EngineSink(engine, new Crowds());
+      EngineSink sink = new EngineSink(engine, new Crowds(), isBacklog);
       long cpuNs = 0;
       long events = 0;
       for (int i = 0; i < arrivals.size(); i++) {
