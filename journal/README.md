@@ -91,6 +91,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [ring-store](ring-store.md): Where the sieve keeps instances
 - [columns](columns.md): Stepping the sieve's keys in columns
 - [seam](seam.md): Moving instances between the sieve and the engine
+- [sketches](sketches.md): Sketching what lies around a pass, so that wide bounds cost little
 - [tile-directory](tile-directory.md): One directory for all tiles, so that a row is written once
 - [tiles](tiles.md): Tiles: one file format for cold state, checkpoints and moves
 

@@ -838,3 +838,7 @@ read only by its author.
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
 | [N8050](N8050-a-quiet-source-holds-up-each-round.md) | fixed | a quiet source held up each round of a backlog |
 | [N8051](N8051-an-old-tag-loses-its-proof.md) | fixed | after a stall, events with a tag could race all the same |
+| [N7900](N7900-a-hot-keys-race-is-quadratic.md) | fixed | one event that read a hot total stopped its shard for minutes |
+| [N7901](N7901-one-wide-event-crowds-every-rule.md) | fixed | one event with a wide bound gave every rule a `crowded` gap |
+| [N7902](N7902-a-backlog-makes-a-crowd.md) | partly fixed | a backlog's wide bounds can make a `crowded` gap |
+| [N7903](N7903-a-pass-that-recalls-awaits-input.md) | fixed | a pass that ended for its recalls from tiles waited for new input |
