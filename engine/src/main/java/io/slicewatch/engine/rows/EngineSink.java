@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param crowds for an inbox that limits crowds, and otherwise null
  */
-public record EngineSink(Engine engine, @Nullable Crowds crowds, boolean isBehind) implements TraceSink {
+public record EngineSink(Engine engine, @Nullable Crowds crowds, boolean isBehind)
+    implements TraceSink {
   public EngineSink(Engine engine) {
     this(engine, null);
   }
