@@ -778,7 +778,7 @@ read only by its author.
 | [N7802](N7802-two-rules-fill-the-memory.md) | fixed | two rules that filled the memory together stopped intake for good |
 | [N7803](N7803-a-dismissal-waits-behind-the-backlog.md) | partly fixed | a dismissal that would free memory waits behind the backlog |
 | [N7804](N7804-the-heaps-bounds-do-not-add-up.md) | open | the bounds on a node's queues add up to more than its heap |
-| [N8000](N8000-a-long-stall-doubles-the-bounds.md) | fixed | after a long stall the nodes' own error doubled the bounds, and made gaps |
+| [N8000](N8000-a-long-stall-doubles-the-bounds.md) | partly fixed | after a long stall the nodes' own error doubled the bounds, and made gaps |
 | [N8001](N8001-a-storm-of-questions-for-the-time.md) | fixed | after a stall, every source asked for the time a hundred times a second |
 | [N8002](N8002-sources-are-overdue-as-they-return.md) | fixed | after a stall, a source that was a moment slower than the rest was overdue |
 | [N8003](N8003-rounds-of-credit-wait-for-readings.md) | fixed | rounds of credit waited for a few sources' readings of the clock |
@@ -842,3 +842,5 @@ read only by its author.
 | [N7901](N7901-one-wide-event-crowds-every-rule.md) | fixed | one event with a wide bound gave every rule a `crowded` gap |
 | [N7902](N7902-a-backlog-makes-a-crowd.md) | partly fixed | a backlog's wide bounds can make a `crowded` gap |
 | [N7903](N7903-a-pass-that-recalls-awaits-input.md) | fixed | a pass that ended for its recalls from tiles waited for new input |
+| [N8150](N8150-every-pass-on-a-small-node-dropped-its-arrays.md) | fixed | on a small node every full pass dropped its arrays, and the collector kept it behind |
+| [N8151](N8151-twins-on-small-nodes-trail-for-good.md) | open | on small, busy nodes the twins may trail for minutes |
