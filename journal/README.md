@@ -188,6 +188,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [churn](churn.md): What lost hosts and slow sources cost
 - [feedback-loops](feedback-loops.md): Loops that only separate machines showed
 - [six-machines](six-machines.md): The whole load on six machines
+- [six-machines-carry-it](six-machines-carry-it.md): The same after the fixes for catching up, a limit of packets, and 64 machines
 - [overload](overload.md): What a cluster does while nothing is checked
 - [sixty-four-machines](sixty-four-machines.md): Failover and throughput on 64 machines
 - [large-clusters](large-clusters.md): Hundreds of small machines

@@ -35,7 +35,7 @@ This is the answer to the problem of renting or buying. Whoever waits until the 
 | Counting a node as smaller for twenty minutes | Half of its bytes, at the same rate | The seconds for which it has kept a copy short of CPU |
 | A lane, a backup, a copy or a merge that only evens things out, and a cut that would only shorten a later catch-up | The same, and at least 8 s | Seconds on end with no late range and no catch-up |
 
-No price is over 60 s. An eviction has that price if the other nodes lack the open files for every source and its standby. All three such evictions on real machines turned delays of 2 to 10 s into about 20.
+No price is over 60 s. An eviction has that price if the other nodes lack the open files for every source and its standby. All three such evictions on [real machines](six-machines-carry-it.md) turned delays of 2 to 10 s into about 20.
 An account loses a quarter of a second in each second without trouble, so a trouble that comes and goes is still met.
 It replaces four tests of whether alerts are late, in the balancer and the spreaders. One of those had let backups move in a catch-up.
 
@@ -54,7 +54,7 @@ Placement never bears on a verdict, so none of this can make one wrong.
 
 In the simulator a primary with 2,500 sources stood still for 450 ms of each 550, for 5 s. Over four seeds the worst alert took 2.0 to 2.1 s whether it was evicted or not, so both ways miss the 2 s. Eviction opened 2,530 connections, and now none is opened.
 
-**The cost.** A large node that really loses packets keeps its logs for some 6 s longer. A starved one keeps its copies for 30 s longer, while their twins cover for them.
+**The cost.** A large node that really loses packets keeps its logs for some 6 s longer: 9.5 s on real machines, at a loss of 20%. A starved one keeps its copies for 30 s longer, while their twins cover for them.
 
 **The prices are rough.** A node of four cores made about 500 handshakes a second, on half a core. Copies of 1.1 GB took 20 to 50 s to go live beside the load. A price that is wrong by half costs only that much of the wait.
 

@@ -102,10 +102,4 @@ The parts had not reported 35 s later, so this run is **unchecked** too. The tar
 
 ## Again: with the catch-up's fixes
 
-Since the last run, sources that are held back wait for credit, twins pause, and a catch-up cuts no range. The question is what six machines do now, from cold, and why: which node is called slow, which lanes and ranges move,
-and which packets the load adds to those of idle sources. One machine cannot tell. It has no tunnel, no jitter between hosts, and too few cores for six nodes and their load.
-
-The next question is whether [moves that wait until they pay](payback.md) keep a pause and a kill short there, and how many fewer frames the [new slack](tentative-frames.md#the-slack-follows-the-jitter) sends twice.
-That run left a third: when one machine has lost its lanes and then another is killed, do fewer frames and the move of one lane keep the heirs' tunnels from jamming? And how long does a large node that really loses packets keep its lanes?
-
-Six machines hold, so the last question is where the next limit is. On 64 machines of one core, with a loss each minute and then a pause of all: does a large cluster, which has other ticks, paces and placement, recover as six do, and what does it move?
+[Six machines now carry it](six-machines-carry-it.md).

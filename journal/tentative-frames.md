@@ -32,7 +32,7 @@ spool. The benchmark's 100 busy sources, with half of its events, still ask.
 
 ## The slack follows the jitter
 
-On loopback 1.5 ms is plenty. On [six machines](six-machines.md) with tunnelled networks, counters showed otherwise. A refusal costs the frame again and its TCP acknowledgement, just when the machine is short of time for packets.
+On loopback 1.5 ms is plenty. On [six machines](six-machines-carry-it.md) with tunnelled networks, counters showed otherwise. A refusal costs the frame again and its TCP acknowledgement, just when the machine is short of time for packets.
 
 | A node, in one run | Tentative frames with records, a second | Refused | Of those, late by under 0.5 ms | 1.5 ms | 3.5 ms | 8.5 ms |
 |---|---|---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a model, on [six machines](../six-machines.md) at 2M events/s from 40,000 sources.
+**Found by** a model, on [six machines](../six-machines-carry-it.md) at 2M events/s from 40,000 sources.
 
 **How it showed.** Twice in one run. A node was called slow 3 s after a pause of all nodes, and its lanes were level 5 s after the others. An heir was called slow 5 s after a kill.
 The four nodes that were left then ran out of open files, and alerts were 21 s late until the load ended. No verdict was wrong.
