@@ -8,7 +8,7 @@ Each question was written down before its run.
 1. What do six do now, from cold? Which node is called slow, which lanes and ranges move, and which packets does the load add to those of idle sources?
 2. Do [moves that wait until they pay](payback.md) keep a pause and a kill short? How many fewer frames does the [new slack](tentative-frames.md#the-slack-follows-the-jitter) send twice?
 3. When one machine has lost its lanes and then another is killed, do fewer frames and the move of one lane keep the heirs' tunnels from jamming? How long does a large node that really loses packets keep its lanes?
-4. Six hold, so where is the next limit? Do 64 machines of one core, which have other ticks, paces and placement, recover from a loss each minute and a pause as six do?
+4. Six hold, so where is the next limit? Do 64 machines of one core, which have other ticks, paces and placement, recover from a loss each minute and a pause as six do? If they do, what gives way first at two and a half times the load?
 5. With all of the fixes, and at full state: where does the time go on six?
 
 ## The machines
