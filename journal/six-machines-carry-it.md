@@ -56,3 +56,20 @@ It goes back by 250 ms after 20 s, and waits twice as long after each relapse. A
 In run 3 a node with three such lanes had 22,000 packets a second, and not 32,000. A silent source sends no late frames, so it slows nobody else.
 
 **Tried in thought, and left.** TCP's acknowledgements are half of the packets, and Linux delays none for longer than 200 ms. A source whose last reading was slow asks before it sends, which is never fewer packets for a small frame. But most of those questions are retries that its bounds need anyway.
+
+## Sixty-four machines
+
+64 machines of one core and 4 GiB, with TLS, and 16 of three cores for the load. Commit fc65634f, from cold, with 12,800 sources and `--profile no-total`. Both runs had the same machines.
+
+| | 1.28M events/s for 320 s | 3.2M for 115 s |
+|---|---|---|
+| The latest alert from cold | 1.4 s, and 2.9 once at 25 s | 6.3 s, with five cuts |
+| Calm: a typical alert | 0.85 s | 0.92 s |
+| Idle: machines with lanes, and with shards | 50%, 67% | 35%, 46% |
+| The latest alert after a loss | A lane node 2.5 s, one with shards 1.6, the leader 1.3, a lane node 2.3. Each lost its power. Earlier lane nodes took [2.3 to 4.5 s](where-the-time-goes-on-machines.md) | A lane node was killed: 3.0 s |
+| A pause of 10 s | Half of the copies were on time after 10 s, and 90% after 11. Nothing moved for 40 s | **It lost ground**, and was 34 s late at the end |
+| Other moves | One node with 42% of steal was evicted, at no cost to alerts. Three rebuilds, and four moves of lanes | Two lanes and five copies before the pause, and 13 steps of shards after it |
+| Verdicts | All 30,255 right | 9.1M events were dropped, so 93,476 were inconclusive and the run failed. None was false or missing |
+
+**The next limit is a stall that outlasts the sources' buffers.** At 3.2M events/s, 32 sources emit 50,000 a second each, and 32 MiB hold 9 s of that. By arithmetic, the pause and its first 5 s account for all the drops.
+A cluster that is two thirds busy then does not gain ([N8102](bugs/N8102-shards-in-doubt-are-moved-and-cut.md)).
