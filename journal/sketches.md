@@ -72,7 +72,9 @@ The first run showed what the microbenchmark lacked. The benchmark's total has a
 Types are now paired two at a time. And its tags had lost their proofs, which is also the likely cause of the lone suspects in earlier drains. Those were needless.
 
 In the second, a quarter of the passes' time went to passes of only some rules. Near the frontier, one deadline with a wide error stopped its rule short of the others, and the stretch was decoded again.
-So a copy that is 3 s behind now stays a whole race away from its frontier.
+So a copy that is 3 s behind now stays a whole race away from its frontier. In a third run such passes had a tenth of the time. Its pace says nothing, since its load fell 10 s behind its plan, and so it failed, with no false, missing or inconclusive verdict.
+
+**It costs latency afterwards.** While many deadlines from an outage pass, a busy shard stays short of its frontier by their error, which is up to 0.54 s after five minutes. That was not measured on real nodes.
 
 ## What failed, or was not built
 
