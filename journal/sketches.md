@@ -84,6 +84,7 @@ So a copy that is 3 s behind now stays a whole race away from its frontier. In a
 | Passes of 524,000 events | The scan fell from 18% to 13%, and keys with two events and grouping took it back |
 | Rivals from one table of all a family's types | It looked safer, and was the first run above |
 | A Bloom filter alone | One false hit on a hot key would decode all its events, and in a small node make a crowd. After many hits, each is checked in a table |
+| Keeping every sketch | Each pass adds one as long as itself, and looks at them all. Two property tests take passes that are a tiny part of the bounds, and had not ended after 35 minutes. At most 128 are kept now, and 8 if they are small |
 | Asking the engine which of its keys are due, in place of asking it about each hash | Not built. It would save about 6%, and the reasoning about gaps has no such list |
 | Adding up a hot key's events while they are decoded | Not built. It would save about a fifth of the hot range, which is no longer the slowest |
 

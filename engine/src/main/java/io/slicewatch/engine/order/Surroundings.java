@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import java.util.Comparator;
 import static io.slicewatch.rules.program.ColumnFrame.MOST;
 
 import io.slicewatch.engine.paths.RuleFamily;
@@ -31,6 +32,11 @@ public final class Surroundings {
 
   /** A few cohorts may take turns, each with sketches of its own. */
   private static final int KEPT_PASSES = 3;
+
+  // It keeps one sketch for so many events, within these limits.
+  private static final int EVENTS_PER_SKETCH = 1024;
+  private static final int FEW_SKETCHES = 8;
+  private static final int MOST_SKETCHES = 128;
 
   private static final int[] NO_MARKS = new int[MOST];
 
@@ -95,6 +101,7 @@ public final class Surroundings {
     passes++;
     matchCount = 0;
     hashCount = 0;
+    dropSlivers();
     cover(view, extent.afterNs(), extent.cutNs(), false, matcher, members);
     cover(view, extent.stopNs(), extent.lastNs(), true, matcher, members);
     sketches.removeIf(sketch -> sketch.usedIn <= passes - KEPT_PASSES);
@@ -105,6 +112,22 @@ public final class Surroundings {
           place(run, stretch, always);
         }
       }
+    }
+  }
+
+  /**
+   * Each pass adds a sketch as long as itself, and looks at every sketch. After many short passes
+   * the smallest go, so that their stretches are sketched again in a few pieces.
+   */
+  private void dropSlivers() {
+    long events = 0;
+    for (Sketch sketch : sketches) {
+      events += sketch.events;
+    }
+    int most = Math.clamp(events / EVENTS_PER_SKETCH, FEW_SKETCHES, MOST_SKETCHES);
+    if (sketches.size() > most) {
+      sketches.sort(Comparator.comparingInt(sketch -> -sketch.events));
+      sketches.subList(most / 4, sketches.size()).clear();
     }
   }
 
