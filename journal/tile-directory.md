@@ -21,7 +21,7 @@ Each [tile](tiles.md) had its own index, so a key asked every tile that might ha
 | A node has at most four threads that write tiles, and not one for two cores | A log's sync waits behind every tile that is being synced ([N6902](bugs/N6902-alerts-are-late-after-a-fast-fill.md)) |
 | Idle rows go while there is room only if they are a quarter of a copy's rows | The main job kept 14 MB of totals in tiles, and its look-ups took 12% of the shards' threads |
 
-**No verdict depends on any of it.** Whether a row is in a tile is still its bit there, and its sums are still compared as it leaves the rings. The directory has exactly one entry for each such bit, and a row that leaves without finding its entry stops the copy. A like print costs a read and nothing else. Rows always came back some time before their deadlines, and now come up to 2 s sooner.
+**No verdict depends on any of it.** Whether a row is in a tile is still its bit there, and its sums are still compared as it leaves the rings. The directory has exactly one entry for each such bit, and a row that leaves without finding its entry stops the copy. A like print costs a read and nothing else. Rows always came back some time before their deadlines, and now come about 2 s sooner.
 
 ## What each change gained
 
@@ -55,7 +55,7 @@ At full size, side by side on one disk, `pile-up` then had a p99 of 1.08 s at 4.
 | Check | Result |
 |---|---|
 | The simulator's 505 seeds, with the directory and the list by due time | Passed |
-| `long-lived` with no page cache, a kill and a restart: on two nodes at 76M instances, and on three at 107M | Every verdict right in each. On two, alerts wait while one is down, since a log needs both |
+| `long-lived` with no page cache, a kill and a restart: twice on two nodes at 76M instances, and once on three at 107M | Every verdict right in each. On two, alerts were 10 and 11 s late, since a log needs both nodes. The restarted node of one core had both its copies running after 18, 58 and 37 s |
 | The record check for 240 s, with kills, pauses, drains and flipped bits | Passed, with up to 470 tiles. Its deadlines are so short that it makes no tile by itself, even with 4 MB for rows. So `RingEvictor` was changed for that run, to take memory as tight |
 
 ## Options
@@ -83,6 +83,7 @@ Only the first was measured, as the code that was there. The rest is arithmetic.
 
 - **Two keys in three that ask the directory have their rows in the rings.** Asking only for the others needs each key to be in one tier, which a trailing rule and a restore both break. Look-ups are 12% of a node in `pile-up`.
 - **A row still costs about 0.8 µs on its way out**: 0.3 to copy and end it on the shard's thread, 0.2 for the directory, and 0.3 to write it and read it back. Of the last, a sixth is the kernel's zeroing of new pages, and a quarter the lists by time.
+- **A restarted node that takes its twins' states needs up to a minute**, on one core beside live checking.
 - **A restart packs the directory again**, at about five packings an entry, and reads 5 bytes a row where it read 3. That was not timed alone.
 - **The directory takes a bit more for each halving of the tiles**, so small nodes have 3.5 bytes a row where they had 3.2.
 - **A copy that loads keeps its rows until memory is tight**, so the live copies beside it send theirs to tiles.
