@@ -41,6 +41,20 @@ At full size, one node used 2.8 of its 3 cores all through a catch-up, and the o
 
 The old build spilled at 192 MiB, and not at 256. The use of the windows' room changes nothing at these sizes, so only arithmetic supports it. The last two rows of the first table were not measured alone.
 
+### With the bounds of five minutes
+
+Those runs had narrow bounds. With the drift made seven times as large, a pause of 45 s at 1.2M events/s gave bounds of five minutes, and **the slowest leader idled a quarter of its time again.**
+
+| Cause | Change |
+|---|---|
+| It must hold two blocks and a race on either side, 6 s in all. Its inbox counted as full, since there was no room for every lane's next window at once. So it asked for more only when it was idle | A full inbox makes room lane by lane, the slowest first, as far as it fits. The bound is the same |
+| Paused twins' batches stayed in the feeds' queues. That left a leader 4 MB at one lane, which then had to read and route on demand | A twin that pauses starts new sessions, so the feeds drop what they had for it |
+
+With both, the four slowest leaders idled 0 to 7%, and the pace went from about 1.5 times the load to 2.1. That is one run each, with verdicts unchecked, and the engine changed between them too.
+Both runs were far behind from their cold start, and had three leaders on one node and none on another. The first change has no test, since a simulated turn takes no time.
+
+Those cold starts showed [N7951](bugs/N7951-a-twin-pauses-for-a-scout.md).
+
 ## The hot range
 
 | Option | Outcome |
@@ -56,6 +70,8 @@ Such a cut is never inside a key, since that [relieves nothing](where-the-time-g
 
 In one run the pieces cost 0.10 of a core each for a second of a backlog, and the other ranges 0.14. In another the piece with the key still cost 0.18.
 In calm a cut beside the key was measured earlier, at 2.5% of the shards' CPU. Real runs vary by more than that. The cut itself came 20 to 30 s into the load, with 5M to 10M rows, and the worst p99 of 5 s around it was 1.2, 1.8 and 2.9 s in three runs.
+
+It must also pay for its copying, and be well above the median range.
 
 ## Which twin leads
 
@@ -95,6 +111,8 @@ Forty seeds that strike their faults while shards are behind passed.
 
 - **Leaders are counted, not weighed.** Seven like ranges on four nodes leave three nodes with 2 and one with 1, so the busiest has 14% more than the mean. The map has no loads, and the controller would have to choose.
 - **One key.** The hot account alone takes about 0.14 of a core in a backlog at 2M events/s, by the difference between ranges. That allows 7 times the load.
+- **A chosen twin that has fallen behind, as by scouting, does not lead.** The leaders can then all be on a few nodes.
+- **While rules wait for a source, an inbox spills at a quarter of its part,** since the lanes are not late. Giving it all was not tried.
 - **A chosen twin that hears no lane** holds up every range until its twin wakes, 8 to 10 s after the stall.
 - **A kill in a catch-up** goes back to where the twin paused, by three minutes at most. Running twins meanwhile would cost about a third of the pace, by their share of the CPU.
 - **A rule that works off a long spill holds up the copy's other rules,** once the inbox is full. In the simulator, with 60 s spilled on a disk that takes 25 ms a read, that lasted 5 s. It is the same whether or not a late copy may spill while it has work.

@@ -65,7 +65,11 @@ final class ScoutDuty {
   }
 
   boolean maySetOut(boolean isChosen, long nowNs) {
-    return (isChosen || nowNs < standsInUntilNs) && nowNs >= twinScoutsUntilNs;
+    return (isChosen || nowNs < standsInUntilNs) && !isTwinScouting(nowNs);
+  }
+
+  boolean isTwinScouting(long nowNs) {
+    return nowNs < twinScoutsUntilNs;
   }
 
   boolean isTwinGaining(long nowNs) {

@@ -147,6 +147,11 @@ final class Scouting {
     }
   }
 
+  /** The twin then counts on this copy to work off the backlog, and so to end the scouting. */
+  boolean isTwinScouting() {
+    return duty.isTwinScouting(site.context.monotonicNs());
+  }
+
   /** Whether a rule should leave its backlog for later, for the scout or the twin. */
   boolean defers(int rule) {
     return isWaiting && isOutFor(rule);

@@ -13,6 +13,7 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardMessage.FetchState;
+import io.slicewatch.cluster.shard.ShardMessage.Progress;
 import io.slicewatch.cluster.shard.ShardMessage.Standing;
 import io.slicewatch.cluster.shard.ShardMessage.StatePage;
 import io.slicewatch.cluster.shard.ShardMessage.StateRefused;
@@ -203,6 +204,37 @@ class BacklogTest {
     play(RATE, 5);
 
     assertThat(pausesKeptSession).containsOnly(false);
+  }
+
+  /** A copy that scouts leaves the backlog to its twin, so nobody would work it off. */
+  @Test
+  void aTwinDoesNotStayPausedForACopyThatScouts() {
+    rig.world.costs().startCounting();
+    play(RATE, 4);
+    rig.world.costs().setPrices(Duration.ofSeconds(1).toNanos(), 0);
+    play(RATE, 5);
+    Map<Long, Long> windows = new HashMap<>();
+    rig.world
+        .network()
+        .addObserver((_, _, message) -> {
+          if (message instanceof FeedMessage.Subscribing each) {
+            each.subscriptions().forEach(one -> windows.put(one.copy(), one.windowBytes()));
+          }
+        });
+    stallShards();
+    play(RATE, 20);
+    resumeShards();
+    play(RATE, 2);
+    ShardCopy paused =
+        rig.copies().stream().filter(copy -> windows.getOrDefault(copy.id(), 1L) == 0).findAny().get();
+
+    Host host = rig.world.host(paused.node());
+    Address address = ShardRig.address(paused);
+    Actor twin = requireNonNull(host.actor(address));
+    host.schedule(0, () -> twin.receive(address, new Progress(0, true, true, true)));
+    rig.world.runFor(Duration.ofMillis(500));
+
+    assertThat(windows.get(paused.id())).isPositive();
   }
 
   @Test
