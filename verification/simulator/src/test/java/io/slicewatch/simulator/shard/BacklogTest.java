@@ -226,7 +226,10 @@ class BacklogTest {
     resumeShards();
     play(RATE, 2);
     ShardCopy paused =
-        rig.copies().stream().filter(copy -> windows.getOrDefault(copy.id(), 1L) == 0).findAny().get();
+        rig.copies().stream()
+            .filter(copy -> windows.getOrDefault(copy.id(), 1L) == 0)
+            .findAny()
+            .get();
 
     Host host = rig.world.host(paused.node());
     Address address = ShardRig.address(paused);
