@@ -6,13 +6,12 @@ After a pause of 10 s at 2M events/s from 40,000 sources, the slowest range did 
 After one of 300 s, nothing was judged for 25 s.
 
 Temporary probes logged each lane's frontier at every tick, the source that held it, every connection by kind, and each emitter's frames and readings. Most runs had four nodes of two cores, and 12,000 sources at 500,000 events/s.
-The load had four cores and filled them. Open files were cut, so that 40% of the sources had no standby connection. **Each figure is one run.** Every verdict was right, but for the run of 300 s, whose buffers overflowed.
+The load had four cores and filled them. Open files were cut, so that 40% of the sources had no standby connection. **Each figure is one run,** and those after a pause of 10 s had [the short wait](#the-wait-for-newcomers), which saved 2 s. Every verdict was right, but for the run of 300 s, whose buffers overflowed.
 
 ## The changes
 
 | Change | Its own effect |
 |---|---|
-| [The wait for newcomers](#the-wait-for-newcomers) ends 0.8 s after every node has served its queue | Frontiers move 1.3 s after a pause of 10 s, against 3.3 |
 | A lane that was stopped lets in one block, and not 10 s more ([N6200](bugs/N6200-a-stopped-lane-lets-its-whole-backlog-in.md)) | By reading, the first block could be 12.5 s. It is 3.5 s, which it also was in the one run before the change |
 | [A source whose two nodes are silent asks nobody](#calls-to-a-stalled-cluster) at first | Calls for the directory after 10 s: 6,900 from 20,000 sources before, and 18 from 12,000 after |
 | A lane in a backlog [waits for late sources](bugs/N8002-sources-are-overdue-as-they-return.md) | No source was overdue after pauses of 40 and 300 s, so no type lagged |
@@ -25,30 +24,31 @@ The load had four cores and filled them. Open files were cut, so that 40% of the
 
 ## The wait for newcomers
 
-A source that is born in an outage has reached no lane, so only a wait keeps it from being late. The wait was 3 s because a call that is refused or lost is repeated ever less often: a lost request to connect after up to 2 s.
+**It is still 3 s.** A shorter one was built, gave a false violation on real processes, and is [a patch](first-seconds/short-wait.patch).
 
-**A stall loses no call.** The newcomer's question waits in the kernel's queue, and is answered when the node has worked through that. So the wait may end early if all of this holds:
+A source that is born in an outage has reached no lane, so only a wait keeps it from being late. I took the 3 s to be for calls that are refused or lost, which are repeated ever less often.
+A stall loses no call: the newcomer's question waits in the kernel's queue. So the patch ends the wait 0.8 s after all of this holds:
 
 | Condition | Evidence |
 |---|---|
-| The lane's own process stood still for all but 2 s of the outage | The time between its ticks |
-| Its machine could be reached meanwhile | The kernel's stamp on a frame that came in the middle. A paused virtual machine or a cut link gives none. Nor does a source that sends to the end, since only a socket's last bytes have a stamp |
-| No node has dropped or refused a call since the outage began, or restarted | The listener's own count of drops |
-| Every node's queue is empty now, with no crowd waiting for TLS, and it no longer hangs up for doubt of its clock | It says so, at level 4 |
-| Every node knows the time to 15 ms | An agent brings a new emitter only once it has a good reading. So a stall of a minute gets the full wait |
-| The wait for an earlier outage was over | |
+| The lane's own process stood still, and its machine could be reached | The time between its ticks, and the kernel's stamp on a frame that came in the middle |
+| No node has dropped a call or restarted, and every node's queue is empty | The listener's own counts |
+| Every node knows the time to 15 ms | An agent brings a new emitter only once it has a good reading |
 
-A newcomer has then been answered or hung up on. It calls again within 0.4 s, and has 0.3 s more, as any new source does in calm. An HTTP client's post is in the same queue.
-In any other case the full wait stands. So does it in a large cluster, where every lane would ask every node. Known sources are not concerned, since no frontier ever passes their promises.
+Frontiers then moved 1.3 s after a pause of 10 s, against 3.3, and the simulator found no fault in it.
 
-**What is not covered:** an agent that gets no reading within about 8 ms in its 25 tries. And a newcomer that knows only one node, whose machine was out of reach just while the others' processes stood still. Without the stall, that source was late before too.
+**Why it lost.** Three real nodes on two crowded cores were paused four times for 10 s. In each pause a new agent started, with a Python emitter that settled a hold.
+The first time, the cold agent needed 2.6 s from the nodes' return to its first batch. The wait had ended after 1.8 s, so the event was late, and the hold was a violation until that was withdrawn.
+The 3 s also cover a newcomer's own slowness, and no evidence from the nodes bounds that. `BornInAStallTest` now has such a source.
+
+What might be sound is to shorten the wait only if no stranger called in the stall at all. Known sources' questions would have to be told from newcomers', also behind TLS. And a large fleet has a newcomer in nearly every stall, so mostly the benchmark would gain.
 
 | Option | Why not |
 |---|---|
 | Hold only the rules' types, and take the backlog in meanwhile | All that is logged in the wait precedes the first frontier, so shards would get it as one block |
 | End the wait when all known sources are back | They prove nothing about a source that is not known |
 | Have new emitters call more often, and always wait 1 s | Emitters of 0.4.0 and HTTP clients would lose their cover, and a lane cannot tell them apart |
-| Let each lane go by its own node | Lateness is decided by the lane that the newcomer picks, which may not be on the node that it waited at |
+| Let each lane go by its own node's queue | Lateness is decided by the lane that the newcomer picks, which may not be on the node that it waited at |
 
 ## Calls to a stalled cluster
 
@@ -56,7 +56,7 @@ There were two kinds. A source with no standby connection calls the backup at it
 It now gives the call up if that still queues when the primary acknowledges again, which spares a TLS handshake. With enough open files there are no such calls.
 
 The others asked for the directory, every source at least once. But a lane moves only by the word of one of its two nodes. With both silent, a third node helps only a source that is cut off from just those two.
-So a crowded lane's source sits out 0.4 to 0.6 of the source wait, and at most 18 s. That also keeps the queue of 4,096 from overflowing, which the short wait for newcomers needs.
+So a crowded lane's source sits out 0.4 to 0.6 of the source wait, and at most 18 s. That also keeps the queue of 4,096 from overflowing, where a newcomer's call would be lost.
 
 **The cost.** A source that is cut off from both nodes takes up to 20 s to find a detour, and not 5. My first version waited 12 to 24 s whatever the source wait, and a model that read it showed a gap at `--source-wait 15s`.
 So `Cadence` now states that wait. It rides in the period's last three digits, since old emitters refuse a new message or field. `CutOffFromAPairTest` is that model's test.
@@ -94,12 +94,13 @@ What could go was the excess. After 10 s the widest late bound is about 40 ms, w
 
 - **The nodes take 8 s to agree on the time after 300 s,** and lanes stand still meanwhile. The controller elects a leader at every stall, in 0.55 s. After 80 s or more the others' probes are too loose to bear out its leap, so it waits 3 s. Then its error halves each second.
   If every node's clock were measured to be near the leader's, that distance could replace the error at once. That might save 5 s. It was not built, since the fading error also covers what the leader has gained on the median.
-- **After a stall of over 12 s the queue overflows,** so newcomers get the full 3 s. Readings take nearly as long there.
+- **The 3 s for newcomers.** Only the first block is taken in meanwhile.
+- **After a stall of over 12 s,** sources do call, and a node wakes to a full queue.
 - **The compiler** took 3.6 CPU-s in the first 3 s, as much as the lanes, before the rehearsal had a stall in it.
 
 ## Wrong guesses
 
-- That the short wait alone was a gain. After 60 s it ended before any source had a reading, and the frontier leapt to the present. An old test of the lane's load caught that.
-- That every newcomer calls as soon as it is answered. An agent first reads the clock, which I saw only when I went to try one. The wait had been shortened for long stalls too, and its test had demanded that.
+- That a short wait alone was a gain. After 60 s it ended before any source had a reading, and the frontier leapt to the present. An old test of the lane's load caught that.
+- That every newcomer calls as soon as it is answered. The simulator's do, and I shared the short wait on its word, an hour before I tried a real one.
 - That a twentieth of the backlog was a harmless patience. Other rules then waited over 10 s for a dead source, and the test of that failed. It is a thirtieth.
 - That a kill was slow for the reading of heads. That takes 30 to 200 ms.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** two models. One saw `StalledClusterTest.itsBacklogDoesNotMakeItsLaneLookBusier` fail once the wait for newcomers was shorter. The other read the code, after a backlog of 300 s had been logged for 25 s with nothing judged.
+**Found by** two models. One saw `StalledClusterTest.itsBacklogDoesNotMakeItsLaneLookBusier` fail in a trial of a shorter wait for newcomers. The other read the code, after a backlog of 300 s had been logged for 25 s with nothing judged.
 
 **Cause.** A source that had not yet said that it was out of credit was overdue as soon as the frontier moved. The lane went on without it, so shards had to sort all that came on disk. If all were still waiting for a reading of the clock, the frontier leapt to the present, and each backlog came in one piece.
 

@@ -287,11 +287,6 @@ public final class PostDesk implements Actor {
         reach.start();
         context.send(from, report((int) from.id()));
       }
-      case OutageWait.AskServed ask -> {
-        if (ask.isMetBy(context, clock)) {
-          context.send(from, new OutageWait.Served(ask.sinceNs()));
-        }
-      }
       case Logged logged -> unlogged.logged((int) from.id(), logged.posts());
       case Post.Expect news -> announcer.committed((int) from.id(), news.types(), Map.of());
       case Post.ExpectDelays news ->

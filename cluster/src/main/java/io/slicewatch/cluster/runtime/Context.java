@@ -93,14 +93,6 @@ public interface Context {
     return false;
   }
 
-  /**
-   * Whether this process has taken up every call to its port in the last stretch of time: none was
-   * refused or dropped, and none still queues.
-   */
-  default boolean hasServedCallersFor(long stretchNs) {
-    return false;
-  }
-
   /** Hears of an exception that the actor goes on after. A simulation fails on it all the same. */
   default void survivesBug(Throwable thrown) {}
 

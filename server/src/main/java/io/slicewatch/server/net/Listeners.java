@@ -25,7 +25,6 @@ public final class Listeners {
   final WaitingClients waiting = new WaitingClients();
 
   volatile IntSupplier standbyRoom = () -> 0;
-  volatile @Nullable AcceptQueue acceptQueue;
 
   /**
    * How many more standby connections the node has room for. While many clients wait for a
@@ -38,15 +37,6 @@ public final class Listeners {
   /** Whether a client has waited long for its turn to say whom it wants. */
   public boolean keepClientsWaiting() {
     return waiting.anyWaitsLong(System.nanoTime());
-  }
-
-  /** Whether every call to the port in the last stretch of time has been taken up. */
-  public boolean haveServedCallersFor(long stretchNs) {
-    AcceptQueue queue = acceptQueue;
-    return queue != null
-        && queue.hasPassedOnAllFor(stretchNs)
-        && !waiting.areMany()
-        && !keepClientsWaiting();
   }
 
   public void setGate(TypeGate gate) {

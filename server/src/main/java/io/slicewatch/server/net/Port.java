@@ -2,7 +2,6 @@ package io.slicewatch.server.net;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -40,7 +39,6 @@ public final class Port implements AutoCloseable {
   private final int cores;
   private final ConnectionSlots slots;
   private final Channel server;
-  private final AcceptQueue queue;
   private volatile @Nullable Services services;
   private volatile @Nullable Handshakes handshakes;
 
@@ -66,7 +64,6 @@ public final class Port implements AutoCloseable {
               + ": "
               + bound.cause().getMessage());
     }
-    queue = new AcceptQueue(server);
   }
 
   /** Whether an address could be listened on now. To listen would reset a client that connects. */
@@ -84,8 +81,6 @@ public final class Port implements AutoCloseable {
     handshakes = takers.guard() == null ? null : new Handshakes(cores);
     services = takers;
     takers.listeners().standbyRoom = slots::standbyRoom;
-    takers.listeners().acceptQueue = queue;
-    var _ = loop.scheduleWithFixedDelay(queue::look, 0, 1, SECONDS);
     server.config().setAutoRead(true);
   }
 
@@ -134,7 +129,6 @@ public final class Port implements AutoCloseable {
       Channel channel = (Channel) message;
       if (slots.isFull()) {
         channel.unsafe().closeForcibly();
-        queue.lostCall();
         return;
       }
 

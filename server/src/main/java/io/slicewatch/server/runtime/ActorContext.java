@@ -241,11 +241,6 @@ final class ActorContext implements Context {
   }
 
   @Override
-  public boolean hasServedCallersFor(long stretchNs) {
-    return runtime.listeners().haveServedCallersFor(stretchNs);
-  }
-
-  @Override
   public boolean keepsClientsWaiting() {
     return runtime.listeners().keepClientsWaiting();
   }

@@ -11,14 +11,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * Sources start while every node stands still, and settle all holds but one. The wait for them is
- * short only if none of their calls can have been lost. Times are virtual.
- */
+/** Sources start while every node stands still, and settle all holds but one. Times are virtual. */
 class BornInAStallTest extends ClusterScenario {
   private static final String RULES =
       """
@@ -45,72 +41,19 @@ class BornInAStallTest extends ClusterScenario {
     run(1_000);
   }
 
+  /** A cold process on a busy host can need over two seconds from its first answer to its hello. */
   @ParameterizedTest
-  @ValueSource(ints = {7, 10})
-  void theWaitEndsSoonAfterEveryNodeHasServedItsQueue(int seconds) {
-    cluster.hosts().forEach(Host::pause);
-    startNewcomers();
-    run(1_000 * seconds);
-    cluster.hosts().forEach(Host::resume);
-
-    assertThat(untilTheOneTrueAlert()).isLessThan(Duration.ofSeconds(2));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {16, 60})
-  void afterALongerStallItEndsOnceTheNodesAreSureOfTheTime(int seconds) {
-    cluster.hosts().forEach(Host::pause);
-    startNewcomers();
-    run(1_000 * seconds);
-    cluster.hosts().forEach(Host::resume);
-
-    assertThat(untilTheOneTrueAlert()).isLessThan(Duration.ofSeconds(4));
-  }
-
-  /** These stand for an agent's new emitters, which wait for a good reading of the clock. */
-  @Test
-  void andNotBefore() {
+  @CsvSource({"7, 0", "10, 0", "60, 0", "10, 2500", "60, 2500"})
+  void theyAreWaitedFor(int seconds, int slowMs) {
     cluster.hosts().forEach(Host::pause);
     List<Application> newcomers = startNewcomers();
-    run(50_000);
-    loseTheCallsOf(newcomers);
-  }
-
-  @Test
-  void norBeforeTheLastNodeHasServedItsQueue() {
-    Host last = cluster.hosts().getLast();
-    cluster.hosts().forEach(Host::pause);
-    last.setKeepsClientsWaiting(true);
-    loseTheCallsOf(startNewcomers());
-  }
-
-  @Test
-  void norIfOneNodesQueueOverflowed() {
-    cluster.hosts().forEach(Host::pause);
-    List<Application> newcomers = startNewcomers();
-    cluster.hosts().getLast().loseCall();
-    loseTheCallsOf(newcomers);
-  }
-
-  @Test
-  void norIfTheMachinesWereOutOfReach() {
-    cluster.hosts().forEach(Host::pause);
-    cluster.hosts().forEach(node -> world.network().isolate(node.id()));
-    loseTheCallsOf(startNewcomers());
-  }
-
-  /** Their next calls come two seconds after the nodes are back. */
-  private void loseTheCallsOf(List<Application> newcomers) {
-    newcomers.forEach(one -> world.network().isolate(one.host().id()));
-    run(10_000);
-    world.network().healAll();
+    run(1_000 * seconds);
     newcomers.forEach(one -> world.network().isolate(one.host().id()));
     cluster.hosts().forEach(Host::resume);
-    run(2_000);
-    cluster.hosts().forEach(node -> node.setKeepsClientsWaiting(false));
+    run(slowMs);
     world.network().healAll();
 
-    assertThat(untilTheOneTrueAlert()).isLessThan(Duration.ofSeconds(4));
+    assertThat(untilTheOneTrueAlert().plusMillis(slowMs)).isLessThan(Duration.ofSeconds(4));
   }
 
   private List<Application> startNewcomers() {

@@ -232,11 +232,6 @@ final class FakeContext implements Context {
   }
 
   @Override
-  public boolean hasServedCallersFor(long stretchNs) {
-    return host.hasServedCallersFor(stretchNs);
-  }
-
-  @Override
   public boolean keepsClientsWaiting() {
     return host.keepsClientsWaiting;
   }

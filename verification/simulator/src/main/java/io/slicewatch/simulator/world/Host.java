@@ -45,7 +45,6 @@ public final class Host {
   private long sleptNs;
   private long uptimeAheadNs;
   private long suspendedAtNs = AWAKE;
-  private long lostCallAtNs;
   private long life;
   private boolean running = true;
   private boolean paused;
@@ -163,7 +162,6 @@ public final class Host {
   }
 
   private void restartClock() {
-    lostCallAtNs = suspendedAtNs == AWAKE ? lostCallAtNs : world.elapsedNs();
     sleptNs = world.elapsedNs() - awakeNs();
     suspendedAtNs = AWAKE;
   }
@@ -211,7 +209,6 @@ public final class Host {
     }
     running = true;
     wasKilled = false;
-    loseCall();
     life++;
     branch = null;
     world.network().resetConnectionsOf(this);
@@ -229,15 +226,6 @@ public final class Host {
   /** Has the node tell its lanes that clients are stuck in its queue for handshakes. */
   public void setKeepsClientsWaiting(boolean keepsClientsWaiting) {
     this.keepsClientsWaiting = keepsClientsWaiting;
-  }
-
-  /** Has the node find that its kernel has just dropped a call, as with a full queue. */
-  public void loseCall() {
-    lostCallAtNs = world.elapsedNs();
-  }
-
-  boolean hasServedCallersFor(long stretchNs) {
-    return !full && !keepsClientsWaiting && world.elapsedNs() - lostCallAtNs > stretchNs;
   }
 
   public void pause() {
