@@ -110,6 +110,8 @@ Forty seeds that strike their faults while shards are behind passed.
 ## What stands in the way
 
 - **Leaders are counted, not weighed.** Seven like ranges on four nodes leave three nodes with 2 and one with 1, so the busiest has 14% more than the mean. The map has no loads, and the controller would have to choose.
+- **The promise of three minutes costs a long backlog 5% to 7% of its CPU,** by one profile at full size, and probably a dip from 2.0 times the load to 1.3 for 16 s. That is the twins' copying.
+  [A patch](feeding-leaders/longer-trail.patch) lets them stay paused until they are eight minutes behind the clock. It weakens the promise, and was not timed. Storing the leader's state as a checkpoint, without loading it, would keep the promise and save three quarters of that cost.
 - **One key.** The hot account alone takes about 0.14 of a core in a backlog at 2M events/s, by the difference between ranges. That allows 7 times the load.
 - **A chosen twin that has fallen behind, as by scouting, does not lead.** The leaders can then all be on a few nodes.
 - **While rules wait for a source, an inbox spills at a quarter of its part,** since the lanes are not late. Giving it all was not tried.
