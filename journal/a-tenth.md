@@ -67,6 +67,15 @@ A read had cost about 35 µs, half of it for putting a thread to sleep and wakin
 
 **No verdict depends on any of this.** The changes choose which rows leave and how their blocks are fetched. A row still leaves and returns by its bit, under the same checksum and the same comparison of sums. A kept buffer is overwritten by the next read, and every caller has copied what it needs by then. One that asks for more rows while it sees some gets another buffer.
 
+## Rules that keep instances for long
+
+Two nodes of one core with `1800m`, at 200,000 events/s with no page cache. Rows have three fifths of the memory that the named workloads give them for each core. Every verdict was right.
+
+| Run | Result |
+|---|---|
+| `long-lived` for 230 s, with a node killed at 150 s | It was checking after 14 s, and level after 99. p99 from the kill on was 5.7 s |
+| `many-old` for 240 s, twice | From 20 s to 185 s most periods had a p99 of 0.8 to 1.4 s, and the worst 2.6 and 4.9 s. Then deadlines came, and it was 1.7 to 3.7 s ([N8152](bugs/N8152-pages-with-mixed-deadlines-are-read-in-every-pass.md)). Rows that came back for a deadline took a tenth of a node |
+
 ## What lost
 
 | Tried | Result |

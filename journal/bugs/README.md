@@ -846,3 +846,4 @@ read only by its author.
 | [N8150](N8150-every-pass-on-a-small-node-dropped-its-arrays.md) | fixed | on a small node every full pass dropped its arrays, and the collector kept it behind |
 | [N8151](N8151-twins-on-small-nodes-trail-for-good.md) | open | on small, busy nodes the twins may trail for minutes |
 | [N7951](N7951-a-twin-pauses-for-a-scout.md) | fixed | a twin paused for a copy that scouted, and neither worked off the backlog |
+| [N8152](N8152-pages-with-mixed-deadlines-are-read-in-every-pass.md) | partly fixed | pages with rows of many ages are read whole in every pass |
