@@ -8,7 +8,7 @@ State: partly fixed
 
 **Cause.** A row that takes a step and keeps an old deadline is appended among rows of any age, and so is one that comes back from a tile. Each such page then has a deadline in every pass. Counts, digests, the search for due rows and that for their errors all read it whole: 27% of a node.
 
-**Fix.** A ring's instances are counted once for each cut, where a report counted them seven times. Reports fell from 16% of a node to about 5%.
+**Fix.** A ring's total is counted once for each cut, where each report asked several times. Reports fell from 16% of a node to 10%, in one run each. Their counts by age still read the pages.
 
 **Left.** The other three took 21% in the next run, which was as late. Such rows need rings by their deadlines' age. The evictor could also compare digests of only the pages that leave.
 
