@@ -17,7 +17,7 @@ The load had four cores and filled them. Open files were cut, so that 40% of the
 | A lane in a backlog [waits for late sources](bugs/N8002-sources-are-overdue-as-they-return.md) | No source was overdue after pauses of 40 and 300 s, so no type lagged |
 | [Questions to a node that is unsure of the time](bugs/N8001-a-storm-of-questions-for-the-time.md) are paced | Under 15 a source after 60 s in the simulator, against 172 |
 | A long backlog [waits for the nodes' clocks](bugs/N8000-a-long-stall-doubles-the-bounds.md) | Late bounds had been 805 ms after 300 s. Now a stall of 8 minutes makes no gap |
-| [A source reads the clock when its credit needs that](bugs/N8003-rounds-of-credit-wait-for-readings.md), and not at its next tick | With the lanes' own changes, they were level after 5.0 s, against 6.3. The rest of it came later |
+| [A source reads the clock when its credit needs that](bugs/N8003-rounds-of-credit-wait-for-readings.md), and not at its next tick | Lanes were level after 5.0 s, against 6.3, with the first of its three fixes and a change to their rounds |
 | A source leaves out a frame that would only repeat that it is out of credit | Half as many frames while it waits, in `WaitingForCreditTest`. Lanes of 0.4.0 still get them all, since their rounds wait for those frames |
 | [A killed node no longer stops a sender](bugs/N7001-a-kill-takes-longer-than-in-0.3.0.md) | See there |
 | [The wait after every node was down](#after-every-node-was-down) runs while known sources return | 7 of its 38 s had gone to that |

@@ -19,4 +19,6 @@ It needs nodes on the emitters' machine, no TLS, and very many sockets, so it is
 
 **Test.** `NodesUserTest`.
 
-**Left.** If the killed node led the controller, the election adds 0.5 s.
+**Left.** The search is inferred from that trace and from its cost. It was not caught in the act, and the fix has not been timed at full size.
+
+If the killed node led the controller, the election adds 0.5 s.

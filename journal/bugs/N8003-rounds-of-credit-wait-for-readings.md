@@ -14,4 +14,4 @@ State: fixed
 
 None of them changes how a bound follows from its readings.
 
-**Test.** `BusySenderTest` has the third. The first two have none: a simulated pause of 10 s took 1.5 s to make up, with and without them.
+**Test.** `BusySenderTest` has the third. The first two have none: a simulated pause of 10 s took as long to make up, with and without them.
