@@ -137,11 +137,15 @@ One run each. The small ones have two nodes and the load on the same two cores, 
 | Small | With the pace, and lanes that wait for those sources | After 82 s | After 85 s | One suspect: [N8051](bugs/N8051-an-old-tag-loses-its-proof.md) |
 | Full | The same, with cheaper passes | 2.1 times, on 3.85 cores | 1.15 times, once it had begun | Stopped. The longest pause was 286 ms, and no lane moved |
 | Small | With that fix, and quieter closes | After 51 s | After 52 s | Every verdict was right, with no gap |
+| Full | The same, with the profiler on | 2.3 times, and later less | 1.84 times in all, 5 to 9 s behind the log | Stopped after 214 s of the 300 |
 
-**Why lanes logged only 2.1 times the load at full size, where they may go at three, was not traced.** Ten of the 12 cores were busy, and all 40,000 sources were closing.
+In that last run lanes took 960 ns of an event's 2,740: routing 290, checking 90, and nearly all the rest for each source. A credit's write took 12 µs. Sources have since come to send half as many frames while they wait.
+
+**Why lanes log only 2.3 times the load at full size, where they may go at three, was not traced.** A round took 1.1 s, against 0.5 in the model, with ten of the 12 cores busy. So rounds may be what sets the pace there.
+The patch for longer blocks would show that in one run.
 
 ## What stands in the way
 
-- **Each source's calls,** 310 ns of the lanes' 530. Longer blocks would halve them, and double what a shard must hold.
+- **Each source's calls,** 310 ns of the lanes' 530 in the model, and 580 of 960 at full size. Longer blocks would halve them, and double what a shard must hold.
 - Nothing is logged for the first 3.5 s after a long pause, or 8 s after one of five minutes.
 - At full size the five minutes left 39 GB of the machine's 128 free, a quarter of the way through. A spool gives no memory back until it closes.
