@@ -1,12 +1,12 @@
 package io.slicewatch.engine.order;
 
-import java.util.Comparator;
 import static io.slicewatch.rules.program.ColumnFrame.MOST;
 
 import io.slicewatch.engine.paths.RuleFamily;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
