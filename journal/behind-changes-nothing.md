@@ -24,7 +24,7 @@ Thirteen runs on later builds, of eight scenarios, lost nothing and gave no fals
 
 Not traced:
 
-- Sources that are born in a silent outage get 330 to 370 needless `clock` gaps, and alerts about 90 s late. It is the same before and after this work (three runs). Three cores may be the cause.
+- Sources that are born in an outage get 330 to 370 needless `clock` gaps, and alerts about 90 s late. It is the same before and after this work (three runs of a silent outage, and one with killed nodes on a late build). Three cores may be the cause.
 - One `status` under mixed faults showed a lag of 105 s and named no wait.
 
 ## The simulator
@@ -37,8 +37,9 @@ The first design charged the time to the shard's actor. That made it miss its he
 |---|---|---|
 | Before the work on catching up | 60 | 1, with a needless suspect of a `window:` |
 | Half way through it | 300 | 2 of that kind, and 1 withdrawal for a real newcomer whose bound of 1.15 s is beyond what the oracle allows |
+| Near its end | 200 | 1 of the first kind, and 1 needless suspect beside a `late` gap. That one passes without its faults, and is not traced |
 
-No failure was a false or lost violation. The seeds are 15000000038, 15000002125, 15000002270 and 15000002022, on those builds. It is not shown that they would also fail without the backlog.
+No failure was a false or lost violation. The seeds are 15000000038, 15000002125, 15000002270, 15000002022, 15000003002 and 15000003109, on those builds. It is not shown that they would also fail without the backlog, though seed 14000810046 with `--crowded` has such a `window:` suspect on 6464c5bd.
 Seed 15000001030 had two meanings of one name after a restore, as in N6953. **No planted bug shows that the new invariant has teeth.**
 
 `SieveIsInvisibleTest` failed 6 of 4,009 fresh cases. In four, the sieved and the plain engine stop at different cuts after the trace's end, and the test compares what follows. Two were N7903, a delay.

@@ -75,7 +75,9 @@ Its own changes are marked, and had no second reader.
 | A slower pace for a backlog that yields | It broke P646's bound | Three times real time, and never with posted types |
 | A paused twin took no copy while its leader was late | It could trail without limit, against P653 | It takes one at three minutes |
 | Admission was updated after the entry's end | A disk that had just filled let the frontier move once more. `PostedBridgesTest` failed in CI | Updated before as well |
-| New logs are placed by count | Five nodes on one machine got the verdict log on two of their three voters. `LostVerdictsTest` failed in CI, since no controller was left to give them up | Ties are broken away from voters. The test is unchanged |
+| New logs are placed by count | Five nodes on one machine got the verdict log on two of their three voters. `LostVerdictsTest` failed in CI, since no controller was left to give them up | Ties are broken away from voters, where two nodes or more do not vote. The first form did so in any cluster, and failed `OutagesTest.whatAWrongVouchLosesBlamesNobody`, whose lost node then held a copy of that log. Both tests are unchanged, and **both rest on a placement that nothing promises** |
+
+The reader found no fault in the shorter wait for newcomers. Its author then saw it make a false violation on real processes ([N8004](bugs/N8004-a-short-wait-left-a-new-agent-late.md)), and took it out.
 
 ### Changed tests
 
@@ -89,6 +91,7 @@ Its own changes are marked, and had no second reader.
 | `HeapOfPassesTest`, `WideBoundsTest`, `SketchesTest` | New inputs, so that they still reach their paths. The same assertions. `SketchesTest` has a new known bug, N7902 |
 | `RacingShards` | It waits for room, as a copy does |
 | `BacklogTest`, `SmallDisksTest` | Stricter: three cases are no longer expected to fail, one by the reader's own fix. What is left of N7305 has a new case |
+| `BornInAStallTest`, which is new | Its limit went from 2 s to 4 s, and its cases of lost calls went, with the shorter wait. Its verdict checks are the same |
 | `PlanterTest` | One more assertion |
 | `PortTest` | A new case came and went with its mechanism |
 | `FitnessReviewTest`, `BalancerTest`, `LaneLevellerTest`, `SlowNodeTest`'s old cases, `StalledClusterTest`, `TimeScanTest`, `ProtocolTest`, and the fakes | New arguments or shared helpers. No assertion changed |

@@ -21,8 +21,8 @@ final class LogSpreader {
   private static final int WEIGHT_OF_A_PAIR = 2;
 
   /**
-   * This breaks ties away from the voters, so that the loss of the verdict log's two nodes leaves a
-   * controller that can be told to give them up.
+   * Where two nodes or more do not vote, this breaks ties away from the voters. The loss of the
+   * verdict log's two nodes then leaves a controller that can be told to give them up.
    */
   private static final double WEIGHT_OF_A_SEAT = 0.001;
 
@@ -80,11 +80,12 @@ final class LogSpreader {
   }
 
   private Optional<Member> primaryFor(int log) {
-    List<Integer> shunned = log == LogChain.VERDICTS ? plan.map().voters() : List.of();
+    List<Integer> voters = plan.map().voters();
+    boolean shunsVoters = log == LogChain.VERDICTS && plan.nodes.size() - voters.size() >= 2;
     return plan.emptiest(
         plan.cost.ofPrimary(log),
         MovePlan.NOBODY,
-        node -> toLead(log, node) + (shunned.contains(node.id()) ? WEIGHT_OF_A_SEAT : 0));
+        node -> toLead(log, node) + (shunsVoters && voters.contains(node.id()) ? WEIGHT_OF_A_SEAT : 0));
   }
 
   private Optional<Member> backupFor(int log, Member primary) {
