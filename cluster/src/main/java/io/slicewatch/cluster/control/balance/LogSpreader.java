@@ -85,7 +85,8 @@ final class LogSpreader {
     return plan.emptiest(
         plan.cost.ofPrimary(log),
         MovePlan.NOBODY,
-        node -> toLead(log, node) + (shunsVoters && voters.contains(node.id()) ? WEIGHT_OF_A_SEAT : 0));
+        node ->
+            toLead(log, node) + (shunsVoters && voters.contains(node.id()) ? WEIGHT_OF_A_SEAT : 0));
   }
 
   private Optional<Member> backupFor(int log, Member primary) {
