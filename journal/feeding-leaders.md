@@ -17,6 +17,8 @@ The patch can therefore also hold the feeds, so that a backlog lies in the log. 
 
 At full size, one node used 2.8 of its 3 cores all through a catch-up, and the others 1.6 to 2.2. So the slowest leader seldom waited for input. It had more work than the others, and shared its node with too many of them.
 
+There is no timing of the old build with a backlog in the log, since the one such run had a crowded machine. So the gains below are counts and idle times, and not a ratio of paces.
+
 ## Room for input
 
 | Change | Why |
@@ -53,7 +55,9 @@ Those runs had narrow bounds. With the drift made seven times as large, a pause 
 With both, the four slowest leaders idled 0 to 7%, and the pace went from about 1.5 times the load to 2.1. That is one run each, with verdicts unchecked, and the engine changed between them too.
 Both runs were far behind from their cold start, and had three leaders on one node and none on another. The first change has no test, since a simulated turn takes no time.
 
-Those cold starts showed [N7951](bugs/N7951-a-twin-pauses-for-a-scout.md).
+A third run, at 1M events/s from a calm start, had two leaders on each node. They judged 60 s of backlog and the load in 20 s, and the four slowest idled 0 to 2%. Twins were level 12 s later.
+
+The first two cold starts showed [N7951](bugs/N7951-a-twin-pauses-for-a-scout.md).
 
 ## The hot range
 
@@ -96,7 +100,7 @@ A state is copied at about 90 MB/s, and the twin then has that time to make up. 
 ## Why no verdict can change
 
 All of this decides only when a batch is sent, whether it waits in memory or on disk, and which copy works first. A twin that takes a late state does what a restarted one does, and refuses one that is older than its own checkpoint.
-Forty seeds that strike their faults while shards are behind passed.
+Of 78 seeds that strike their faults while shards are behind, 77 passed. The other is [N7952](bugs/N7952-a-withdrawal-without-evidence-for-a-newcomer.md), which is not traced.
 
 ## What failed
 

@@ -847,3 +847,4 @@ read only by its author.
 | [N8151](N8151-twins-on-small-nodes-trail-for-good.md) | open | on small, busy nodes the twins may trail for minutes |
 | [N7951](N7951-a-twin-pauses-for-a-scout.md) | fixed | a twin paused for a copy that scouted, and neither worked off the backlog |
 | [N8152](N8152-pages-with-mixed-deadlines-are-read-in-every-pass.md) | partly fixed | pages with rows of many ages are read whole in every pass |
+| [N7952](N7952-a-withdrawal-without-evidence-for-a-newcomer.md) | open | a violation is withdrawn for a newcomer's late event, and nothing in the run fits |
