@@ -1,0 +1,11 @@
+# N7952: a violation is withdrawn for a newcomer's late event, and nothing in the run fits
+
+State: open
+
+**Found by** seed 15000000319 at commit c5d5c7337, one of 78 that struck their faults while shards were behind.
+
+**How it shows.** The seed breaks `WITHDRAWALS_HAVE_EVIDENCE`. A new source was cut off for 1.3 s while shards were 7 s behind. A violation of a total was then withdrawn, for an event of that source "that was refused as late, or accepted when its time was partly judged". The simulator finds no event that fits the gap's time, types and keys.
+
+**Cause.** Not traced. It may be in the product or in the check. The only other faults were two nodes that joined, and sources that moved.
+
+**Test.** None. `verification/simulator/run --seed 15000000319` shows it at that commit.
