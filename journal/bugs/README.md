@@ -836,6 +836,7 @@ read only by its author.
 | [N7022](N7022-a-clients-first-short-wait-is-a-gap.md) | open | a client's first stated wait of half a second to a second is a gap for its own keys |
 | [N8100](N8100-a-busy-node-lost-its-lanes.md) | fixed | a node that was only busy lost its lanes, which made a short trouble long |
 | [N8101](N8101-memory-kept-work-on-a-starved-node.md) | fixed | with a large state, a node that stayed short of CPU was not relieved |
+| [N8102](N8102-shards-in-doubt-are-moved-and-cut.md) | open | after a stall that drops events, a busy cluster loses ground, and moves and cuts its shards |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
 | [N8050](N8050-a-quiet-source-holds-up-each-round.md) | fixed | a quiet source held up each round of a backlog |
 | [N8051](N8051-an-old-tag-loses-its-proof.md) | fixed | after a stall, events with a tag could race all the same |
