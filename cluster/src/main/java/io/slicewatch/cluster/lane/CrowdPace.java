@@ -8,7 +8,8 @@ import java.time.Duration;
  * How often the sources of a crowded lane send. A machine that spends most of its time on packets,
  * and has none to spare, asks for fewer: alerts then come up to half a second later, where they
  * would have fallen ever further behind. So does a lane whose frames queue on their way until some
- * are lost, since every rule waits for those. See journal/six-machines.md and journal/six-machines-carry-it.md.
+ * are lost, since every rule waits for those. See journal/six-machines.md and
+ * journal/six-machines-carry-it.md.
  */
 final class CrowdPace {
   static final long SHORTEST_NS = 2 * Protocol.PERIOD_NS;
