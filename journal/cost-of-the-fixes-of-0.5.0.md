@@ -1,10 +1,14 @@
 # What the fixes after 0.4.0 cost
 
-**It is not known yet.** The main job with a kill was timed in turn on 0.4.0 (a32f0e7a) and on 3ad403aa, on a virtual machine of 32 cores that ran nothing else. Its host withheld so much CPU that only the first run says anything of the product.
+**No cost shows, and no gain is proved.** The main job with a kill was timed in turn with 0.4.0 (a32f0e7a), in two sets, each on a virtual machine of 32 cores that ran nothing else.
 
 ```sh
 KILL_AFTER=57 CORES=3 bench/summary --rate 2000000 --sources 40000 --warmup 40 --seconds 45
 ```
+
+## The first set
+
+Its host withheld so much CPU that only the first run says anything of the product.
 
 | Run | Commit | CPU-s per million | p99, s | Worst, s | Verdicts | Steal, CPU-s |
 |---|---|---|---|---|---|---|
@@ -15,4 +19,19 @@ KILL_AFTER=57 CORES=3 bench/summary --rate 2000000 --sources 40000 --warmup 40 -
 | 5 | 0.4.0 | | | | Unchecked: stopped 60 s behind | 1,043 |
 | 6 | 3ad403aa | 3.90 | 19.3 | 20.5 | All right | 347 |
 
-Runs 2 and 6 were still 40 s behind when their sources had closed. Steal may explain that, and these runs cannot show it. The log agent was rewritten, and its rate has not been measured since.
+Runs 2 and 6 were still 40 s behind when their sources had closed. Steal may explain that, and these runs cannot show it.
+
+## The second set
+
+Every verdict was right in all six runs. Steal favoured the new code in each pair.
+
+| Run | Commit | CPU-s per million | p99, s | Worst, s | Steal, CPU-s |
+|---|---|---|---|---|---|
+| 1 | 0.4.0 | 3.88 | 4.2 | 4.5 | 31 |
+| 2 | b6eb3572 | 3.09 | 1.6 | 2.1 | 26 |
+| 3 | 0.4.0 | 3.26 | 1.5 | 1.9 | 50 |
+| 4 | b6eb3572 | 3.17 | 4.0 | 4.7 | 12 |
+| 5 | 0.4.0 | 3.56 | 3.3 | 4.4 | 200 |
+| 6 | b6eb3572 | 3.38 | 2.9 | 3.5 | 129 |
+
+The log agent was rewritten, and its rate has not been measured since.
