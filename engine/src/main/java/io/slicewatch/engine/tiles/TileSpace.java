@@ -2,6 +2,8 @@ package io.slicewatch.engine.tiles;
 
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.memory.TileFolder;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * What the {@linkplain TileSet sets} of one engine share: a folder, a budget and working memory.
@@ -9,9 +11,12 @@ import io.slicewatch.engine.memory.TileFolder;
 public final class TileSpace {
   final TileFolder folder;
   final MemoryBudget budget;
-  final TileFinder.Scratch scratch = new TileFinder.Scratch();
+  final TileDirectory.Scratch scratch = new TileDirectory.Scratch();
 
-  /** Sums over the tiles that are in a set. */
+  /** Whoever sees rows may ask for more meanwhile, and then needs another reader. */
+  final Deque<TileReader> idleReaders = new ArrayDeque<>();
+
+  /** Sums over the sets' tiles and directories. */
   private long offHeapBytes;
 
   private long heapBytes;
@@ -24,10 +29,14 @@ public final class TileSpace {
 
   /** Counts a tile that joins a set, or with a sign of -1 leaves it. */
   void count(Tile tile, int sign) {
-    offHeapBytes += sign * tile.file.offHeapBytes();
-    heapBytes += sign * tile.heapBytes();
+    addMemory(sign * tile.file.offHeapBytes(), sign * tile.heapBytes());
     fileBytes += (long) sign * tile.file.label.fileBytes();
     budget.addTiles((long) sign * tile.file.label.fileBytes());
+  }
+
+  void addMemory(long offHeapChange, long heapChange) {
+    offHeapBytes += offHeapChange;
+    heapBytes += heapChange;
   }
 
   public long offHeapBytes() {

@@ -16,6 +16,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every node is paused while a source goes on. It must not make their return any harder. */
 class StalledClusterTest extends ClusterScenario {
@@ -57,6 +59,30 @@ class StalledClusterTest extends ClusterScenario {
     assertThat(sent).doesNotContain(Request.Hello.class);
   }
 
+  @Test
+  void inAShortStallItCallsNoNodeAtAll() {
+    long before = world.network().connectionsOpened();
+    play(10);
+    resumeAndCatchUp();
+
+    assertThat(world.network().connectionsOpened()).isEqualTo(before);
+  }
+
+  /** One of these is its primary. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void norIfOneNodeAnswersAMomentAfterTheOthers(int node) {
+    long before = world.network().connectionsOpened();
+    play(10);
+    world.network().cut(node, shop.host().id());
+    cluster.hosts().forEach(Host::resume);
+    run(1_000);
+    world.network().healAll();
+    resumeAndCatchUp();
+
+    assertThat(world.network().connectionsOpened()).isEqualTo(before);
+  }
+
   /** A node can tell how long only the last bytes in a socket have waited. */
   @Test
   void itQueuesFewFramesAndTheLastAsksForTheTime() {
@@ -68,11 +94,37 @@ class StalledClusterTest extends ClusterScenario {
     resumeAndCatchUp();
   }
 
+  /** The nodes' own error takes seconds to fade, and no question can be answered any better. */
+  @Test
+  void afterwardsItSeldomAsksForTheTime() {
+    play(60);
+    sent.clear();
+    resumeAndCatchUp();
+
+    assertThat(sent).filteredOn(Request.AskTime.class::equals).hasSizeLessThan(15);
+  }
+
+  /**
+   * Drift allows 0.6 s. With the error that the nodes have as they wake, it would be twice that.
+   */
+  @Test
+  void aStallOfEightMinutesMakesNoGap() {
+    shop.emit("alarm", Map.of("id", "alarm-" + alarms++));
+    run(5_000);
+    shop.emit("alarm", Map.of("id", "alarm-" + alarms++));
+    run(475_000);
+    resumeAndCatchUp();
+    run(5_000);
+
+    assertThat(subscriber.verdicts()).allMatch(Verdict::isViolation);
+  }
+
   @Test
   void itsBacklogDoesNotWaitForItsTicks() {
     play(60);
 
-    // Lanes wait 3 s for newcomers. Then come 17 rounds of credit, and a tick is half a second.
+    // Good readings of the clock take 3 s. Then come 17 rounds of credit, and a tick is half a
+    // second.
     assertThat(resumeAndCatchUp()).isLessThan(Duration.ofSeconds(9));
   }
 

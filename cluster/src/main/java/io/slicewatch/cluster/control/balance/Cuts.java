@@ -4,7 +4,9 @@ import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
 import io.slicewatch.cluster.feed.WorkProfile;
 import io.slicewatch.cluster.feed.WorkProfile.Point;
 import io.slicewatch.cluster.map.Member;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * How large a range may be, and where to cut one that is larger.
@@ -17,14 +19,17 @@ final class Cuts {
   /** A shard has one thread, and needs room to catch up after a stall. */
   private static final double MOST_CORES = 0.55;
 
-  /** A range with less than this catches up at four times the load, which is enough. */
-  private static final double LEAST_CORES_TO_CUT = 0.25;
+  /** A range with less than this catches up at three times the load, even at twice the cost. */
+  private static final double LEAST_CORES_TO_CUT = 0.15;
 
   /**
    * In a catch-up the leading copies get about this share of the cores. A range whose thread would
    * be full before they are is what everything else waits for, so it is cut.
    */
-  private static final double SHARE_IN_A_CATCH_UP = 1 / 3.0;
+  private static final double SHARE_IN_A_CATCH_UP = 0.42;
+
+  /** A cut for the sake of a catch-up must leave no piece with more of the work than this. */
+  private static final double MOST_LEFT_BY_A_CUT = 0.8;
 
   /** A node of one core also has to receive the shard's events. */
   private static final double MOST_SHARE_OF_A_NODE = 0.45;
@@ -74,6 +79,10 @@ final class Cuts {
    */
   private final double leastCoresWorthCutting;
 
+  /** The median range's demand. To cut one with little more would hardly shorten a catch-up. */
+  private final double usualCores;
+
+  private final Payback payback;
   private final long mostRows;
   private final boolean settled;
   private final boolean behind;
@@ -82,8 +91,14 @@ final class Cuts {
     double meanCores = nodes.stream().mapToInt(Member::cores).average().orElseThrow();
     double mostShare = isLarge ? MOST_SHARE_AMONG_MANY : MOST_SHARE_OF_A_NODE;
     this.threadCores = Math.min(MOST_CORES, mostShare * meanCores);
-    double leadingCores =
-        ranges.stream().mapToDouble(range -> loads.of(range.positions()).cores()).sum();
+    double[] demands =
+        ranges.stream()
+            .mapToDouble(range -> loads.of(range.positions()).cores())
+            .sorted()
+            .toArray();
+    double leadingCores = Arrays.stream(demands).sum();
+    this.usualCores = demands[(demands.length - 1) / 2];
+    this.payback = loads.payback();
     double evenCores = leadingCores / (SHARE_IN_A_CATCH_UP * meanCores * nodes.size());
     // On nodes of one core it is the node that limits a catch-up, and not the thread. And room for
     // the next catch-up is made only in a calm moment, since a cut takes CPU.
@@ -174,7 +189,12 @@ final class Cuts {
   List<Long> toFit(Range range, RangeLoad load, boolean mayCutByRows) {
     List<Long> cuts = List.of();
     if (sizeByWork(load) > 1 && load.cores() > leastCoresWorthCutting) {
-      cuts = toRelieve(range, load, (int) Math.round(load.cores() / mostCores / PIECE_SIZE));
+      int pieces = (int) Math.round(load.cores() / mostCores / PIECE_SIZE);
+      if (isHot(load, 1)) {
+        cuts = toRelieve(range, load, pieces);
+      } else if (load.cores() > STEADY_TOLERANCE * usualCores && payback.paysToCopy(load)) {
+        cuts = toCatchUpSooner(range, load, pieces);
+      }
     }
     // Cutting by rows relieves no thread, so it waits while the cluster is behind.
     boolean byRows =
@@ -183,6 +203,21 @@ final class Cuts {
             && sizeByRows(load) > (behind ? 2 : 1)
             && range.canSplitAfter(load.rowSplit());
     return byRows ? List.of(load.rowSplit()) : cuts;
+  }
+
+  /**
+   * A range that keeps up is never cut inside a key. That makes both sides dearer, and relieves
+   * neither if the key has a running total.
+   */
+  private static List<Long> toCatchUpSooner(Range range, RangeLoad load, int pieces) {
+    WorkProfile work = WorkProfile.of(load.work());
+    // A heavy key in the middle needs a cut on either side.
+    return IntStream.of(pieces, pieces + 1)
+        .mapToObj(count -> work.besideKeys(ofWork(range, load, count)))
+        .map(cuts -> cuts.stream().filter(range::canSplitAfter).toList())
+        .filter(cuts -> work.heaviestPiece(cuts) <= MOST_LEFT_BY_A_CUT * work.weight())
+        .findFirst()
+        .orElse(List.of());
   }
 
   /** Like {@link #ofWork}, but a key that fits in one piece stays whole, which is cheaper. */
