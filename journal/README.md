@@ -42,6 +42,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 
 ## Lanes and logs
 
+- [lanes-in-a-backlog](lanes-in-a-backlog.md): Lanes and the JVM in a backlog
 - [log](log.md): The log: two copies, and a controller that only seals
 - [direct-writes](direct-writes.md): Logs and checkpoints go past the page cache
 - [credit](credit.md): How a lane tells emitters what it can take
@@ -90,6 +91,8 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [ring-store](ring-store.md): Where the sieve keeps instances
 - [columns](columns.md): Stepping the sieve's keys in columns
 - [seam](seam.md): Moving instances between the sieve and the engine
+- [sketches](sketches.md): Sketching what lies around a pass, so that wide bounds cost little
+- [tile-directory](tile-directory.md): One directory for all tiles, so that a row is written once
 - [tiles](tiles.md): Tiles: one file format for cold state, checkpoints and moves
 
 ## Gaps and races
@@ -170,7 +173,9 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [one-scheduler](one-scheduler.md): One rule for a shard's CPU
 - [rehearsal](rehearsal.md): A node rehearses before it takes work
 - [event-path](event-path.md): How far tuning can take the main job
+- [a-tenth](a-tenth.md): Keeping up with memory for a tenth
 - [tiles-measured](tiles-measured.md): Tiles on real nodes: what the first runs showed
+- [first-seconds](first-seconds.md): The first seconds after a stall
 - [pausing-twins](pausing-twins.md): Pausing twins, and what else a stall cost
 - [feeding-leaders](feeding-leaders.md): Feeding the leaders in a backlog
 
@@ -200,6 +205,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [checks-restored](checks-restored.md): Checks that had been loosened, and pages that disagreed
 - [second-reading](second-reading.md): A second reading of the tests that changed for 0.3.0
 - [fault-check](fault-check.md): Judging a cluster from outside
+- [behind-changes-nothing](behind-changes-nothing.md): Does being behind change anything but the time?
 - [every-history](every-history.md): One oracle for gaps and races
 - [test-drivers](test-drivers.md): Test drivers, saved runs, and a review of changed checks
 - [names-and-layers](names-and-layers.md): Names of classes, and layers of packages

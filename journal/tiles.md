@@ -8,7 +8,7 @@ Rings could not go to disk. When memory was full their rows became the engine's,
 
 Package `tiles` knows rows as a hash, a kind, a due time, parents' hashes and any bytes. `rings.ColdRings` is its first user. A ring's row and `RowImage` are unchanged: the judge of doubt keeps its history beside the rings.
 
-The choices below were reasoned. [The runs on real nodes](tiles-measured.md) came later.
+The choices below were reasoned. [The runs on real nodes](tiles-measured.md) came later, and [one directory](tile-directory.md) has since replaced the tiles' own prints, the layers and the second copy of timed rows.
 
 | Choice | Instead of | Why |
 |---|---|---|
@@ -19,7 +19,7 @@ The choices below were reasoned. [The runs on real nodes](tiles-measured.md) cam
 | Pages go by their uses for each row and second | By the time of their last use | With 10% of events on old keys, no page is ever idle |
 | Sources and shapes by 64-bit hashes | A table in each tile | Folds and moves copy rows without decoding them. It costs 5 bytes a stamp |
 | Rows that come back have rings of their own | The usual rings | Old times among new ones would have every page searched for deadlines in every pass |
-| Plain reads, shared among threads once one is slow | io_uring | It is not allowed everywhere |
+| Plain reads, shared among threads once one is slow. [Now the kernel fetches them](a-tenth.md#with-no-page-cache) | io_uring | It is not allowed everywhere |
 | Files travel as chunks of the snapshot | New messages | Transfers keep their pacing and retries |
 
 ## What went wrong
@@ -51,4 +51,4 @@ A split, merge or move starts only if two nodes that may be twins could each hol
 - Some targets are missed. See [the runs](tiles-measured.md).
 - The engine's rows, windows, look-ups and doubt are not in tiles, so the frozen index and cold pages remain. Without the frozen index, each such row on disk would keep a whole entry of the hash index in memory.
 - A receiver's disk is not weighed. A transfer that finds no room fails, and is tried again.
-- A piece of a split reads each of its tiles on its shard's thread.
+- A piece of a split writes its tiles on its shard's thread.

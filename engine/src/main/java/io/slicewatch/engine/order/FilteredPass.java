@@ -90,6 +90,17 @@ final class FilteredPass implements Pass {
   }
 
   @Override
+  public int usualLateNs() {
+    int[] boundsNs = batches().stream().mapToInt(batch -> batch.mostLateNs).sorted().toArray();
+    return boundsNs.length == 0 ? 0 : boundsNs[(boundsNs.length - 1) / 2];
+  }
+
+  @Override
+  public boolean isBehind() {
+    return sink.isBehind();
+  }
+
+  @Override
   public Pass stoppingAt(long stopNs) {
     Extent shorter =
         new Extent(
@@ -98,7 +109,8 @@ final class FilteredPass implements Pass {
             stopNs,
             extent.horizonNs(),
             extent.lastNs(),
-            extent.isExact());
+            extent.isExact(),
+            extent.isAtFrontier());
     return stopNs == extent.stopNs()
         ? this
         : new FilteredPass(passes, sink, view, window, shorter, loan);

@@ -97,6 +97,7 @@ final class RingEvictor {
     final List<RingPage> pages = new ArrayList<>();
     long bytes;
     long ahead;
+    boolean isInUse;
   }
 
   /**
@@ -145,7 +146,7 @@ final class RingEvictor {
     while (!leaving.isEmpty() && leaving.getFirst().writing.isDone()) {
       finish(leaving.removeFirst());
     }
-    boolean hasMany = longLivedRows() > KEPT_LONG_LIVED_ROWS;
+    boolean hasMany = hasManyLongLivedRows();
     if (!isFull && !hasMany && !budget().isNearlyFull()) {
       sparableBytes = 0;
       sparableRows = 0;
@@ -191,12 +192,17 @@ final class RingEvictor {
     return sparableRows;
   }
 
-  private long longLivedRows() {
-    long rows = 0;
+  /**
+   * Each of a family's keys must ask its tiles, so those must make checkpoints a good deal smaller.
+   */
+  private boolean hasManyLongLivedRows() {
+    long all = 0;
+    long longLived = 0;
     for (RowRing ring : store.rings) {
-      rows += ring.longestTimerNs >= LONG_LIFE_NS ? ring.rows : 0;
+      all += ring.rows;
+      longLived += ring.longestTimerNs >= LONG_LIFE_NS ? ring.rows : 0;
     }
-    return rows;
+    return longLived > Math.max(KEPT_LONG_LIVED_ROWS, all / 4);
   }
 
   private void survey() {
@@ -315,6 +321,7 @@ final class RingEvictor {
     }
     candidates.removeIf(each -> each.page.isLeaving);
     TileBatch batch = new TileBatch(budget(), (int) bytes);
+    batch.isInUse = choice.isInUse;
     LongStream.Builder places = LongStream.builder();
     long cutNs = store.cuts.latest(family, ~choice.ahead);
     for (int i = 0; i < claims.size(); i++) {
@@ -354,6 +361,7 @@ final class RingEvictor {
       } else if (each.heat <= mostHeat) {
         Choice choice = byCohort.computeIfAbsent(each.cohort, _ -> new Choice());
         choice.ahead = each.cohort.ahead;
+        choice.isInUse = each.cohort.isInUse;
         choice.pages.add(each.page);
         choice.bytes += batchBytes(each.page);
         seenBytes += batchBytes(each.page);

@@ -11,8 +11,10 @@ import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Tags;
+import io.slicewatch.wire.Varints;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -38,15 +40,19 @@ final class SketchesTest {
       Program.of(
           RuleSet.compile(
               """
-              event hold(account: key, hold: key) event capture(account: key, hold: key)
-              event audit(account: key, hold: key) event note(account: key, hold: key)
+              event hold(account: key, hold: key, n: int)
+              event capture(account: key, hold: key, n: int)
+              event audit(account: key, hold: key, n: int)
+              event note(account: key, hold: key, n: int)
               rule once per hold {
                 state start { on hold -> open }
                 state open  { on hold fail "again"  on capture -> done  after 1h -> done }
               }
               rule total per account {
                 var holds: int = 0
-                state start { on hold set holds = holds + 1  on audit set holds = 0 }
+                state start { on hold if holds + n > 9000000 set holds = holds + n fail "many"
+                              on hold set holds = holds + n
+                              on audit if holds != 7 set holds = 0 }
               }
               rule notes per account { expect note at most 2 times in any 1h }
               """));
@@ -103,14 +109,48 @@ final class SketchesTest {
   }
 
   @Test
+  @KnownBug("N7902")
+  void aBusyRuleThatTheSieveCannotTakeHasNoCrowd() {
+    run(false, 375, i -> i % 2 == 1 ? "note" : "hold");
+
+    assertThat(verdicts).isEmpty();
+  }
+
+  @Test
   void aRuleThatTheSieveCannotTakeMakesNoCrowdForTheOthers() {
     run(false, 375, i -> i % 1000 == 1 ? "note" : "hold");
 
     assertThat(verdicts).isEmpty();
   }
 
-  /** Every even event is of one account. */
+  @Test
+  void aCopyThatIsBehindStaysAWholeRaceAwayFromItsFrontier() {
+    Inbox inbox = fill(false, 200, _ -> "hold");
+    TraceSink sink = new EngineSink(engine, new Crowds());
+    TraceSink behind = new EngineSink(engine, sink.crowds(), true);
+    long frontierNs = START_NS + 2000 * MS;
+
+    advance(inbox, behind, frontierNs);
+    assertThat((frontierNs - engine.cutNs(0)) / MS).isBetween(400L, 600L);
+    advance(inbox, sink, frontierNs + 1);
+    assertThat((frontierNs - engine.cutNs(0)) / MS).isBetween(199L, 201L);
+    assertThat(verdicts).isEmpty();
+  }
+
+  private void advance(Inbox inbox, TraceSink sink, long frontierNs) {
+    for (boolean more = true; more; decodedAround += sieve.decodedAround()) {
+      inbox.release(engine::cutNs, 2 << 20);
+      more = inbox.advance(sink, _ -> Math.min(END_NS, frontierNs), _ -> frontierNs);
+    }
+  }
+
   private void run(boolean spills, int boundMs, IntFunction<String> types) {
+    advance(fill(spills, boundMs, types), new EngineSink(engine, new Crowds()), Long.MAX_VALUE);
+    PROGRAM.rules().forEach(rule -> assertThat(engine.cutNs(rule.index())).isEqualTo(END_NS));
+  }
+
+  /** Every even event is of one account. */
+  private Inbox fill(boolean spills, int boundMs, IntFunction<String> types) {
     Inbox inbox = new Inbox(PROGRAM, sources, spills ? new CrowdsTest.HeapSpill() : null);
     inbox.limitCrowds(32 << 20, 2);
     SourceNames names = new SourceNames();
@@ -121,19 +161,15 @@ final class SketchesTest {
     for (int i = 1; i <= EVENTS; i++) {
       String account = i % 2 == 0 ? "hot" : "a" + (i % 5000 + i / 10_000 * 5000);
       ByteBuffer keys = ByteBuffer.allocate(64).put(Keys.pack(account)).put(Keys.pack("h" + i));
+      int end = Varints.writeSigned(1 + i % 3, keys.array(), keys.position());
       int type = PROGRAM.typesNamed(types.apply(i)).getFirst().index();
       long timeNs = START_NS + i * APART_NS;
-      router.route(type, 0, timeNs, 0, i % 3 / 2, i, keys.array(), 0, keys.position(), -1);
+      router.route(type, 0, timeNs, 0, i % 3 / 2, i, keys.array(), 0, end, -1);
       if (i % 1000 == 0) {
         inbox.add(0, i, requireNonNull(router.take(0)));
         router.clear();
       }
     }
-    TraceSink sink = new EngineSink(engine, new Crowds());
-    for (boolean more = true; more; decodedAround += sieve.decodedAround()) {
-      inbox.release(engine::cutNs, 2 << 20);
-      more = inbox.advance(sink, _ -> END_NS, _ -> Long.MAX_VALUE);
-    }
-    PROGRAM.rules().forEach(rule -> assertThat(engine.cutNs(rule.index())).isEqualTo(END_NS));
+    return inbox;
   }
 }

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random rules, races, gaps and edits give the same verdicts and digests with a sieve as without.
@@ -288,6 +289,13 @@ final class SieveIsInvisibleTest {
                   })
               .whole();
         });
+  }
+
+  /** In these, more rows in tiles are due by the last frontier than one pass brings back. */
+  @ParameterizedTest
+  @ValueSource(ints = {825_049, 825_090})
+  void aPassThatEndsForItsRecallsAwaitsNoInput(int seed) {
+    andWhileRandomInstancesChangeTiersAndMemoryComesAndGoes(seed);
   }
 
   /** {@code shuffles} counts them by rule and cut. */

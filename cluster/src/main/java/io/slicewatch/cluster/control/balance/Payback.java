@@ -35,6 +35,9 @@ public final class Payback {
   /** On one core, at both ends of a lane. */
   private static final double SECONDS_A_HANDSHAKE = 0.004;
 
+  /** Its sources connect to the taker, go on there, and connect to its backup. */
+  private static final int ROUNDS_OF_A_MOVE = 3;
+
   /** A lane's delay counts up to here, since alerts are then late whatever it is. */
   private static final double MOST_DELAY_SECONDS = 2;
 
@@ -54,6 +57,7 @@ public final class Payback {
   private final Map<Integer, Double> ofLogs = new HashMap<>();
   private final Map<Integer, Double> ofCopies = new HashMap<>();
 
+  private Set<Integer> delaying = Set.of();
   private int calmSeconds;
 
   void record(LaneLoad report) {
@@ -75,7 +79,9 @@ public final class Payback {
     Map<Integer, Double> copies = new HashMap<>();
     stuck.forEach(node -> copies.put(node, 1.0));
     charge(ofCopies, copies);
-    charge(ofLogs, delaysByNode(map));
+    Map<Integer, Double> delays = delaysByNode(map);
+    charge(ofLogs, delays);
+    delaying = delays.keySet();
   }
 
   /** A lag that most lanes have is no node's doing, so only what is beyond that counts. */
@@ -126,6 +132,13 @@ public final class Payback {
     return ofCopies.getOrDefault(node.id(), 0.0) >= secondsToCopy(range);
   }
 
+  /** Whether it pays to take one lane off a node whose lanes are late. */
+  boolean paysToRelieve(Member node, LaneLoad lane) {
+    return delaying.contains(node.id())
+        && ofLogs.getOrDefault(node.id(), 0.0)
+            >= secondsToConnect(ROUNDS_OF_A_MOVE * lane.connections(), node);
+  }
+
   /** Whether it pays to move either copy of a lane, to even the nodes out. */
   boolean paysToMove(LaneLoad lane, Member from) {
     return hasBeenCalmFor(secondsToConnect(lane.connections(), from));
@@ -135,13 +148,15 @@ public final class Payback {
    * Whether it pays to take all logs off a node whose pings have been late for so many seconds.
    *
    * @param connections those of the lanes that it leads or backs, each of which would need another
+   * @param othersHaveRoom if not, they would turn sources away, and every rule waits for those
    */
-  boolean paysToEvict(Member node, int connections, double secondsSuspected) {
+  boolean paysToEvict(
+      Member node, int connections, boolean othersHaveRoom, double secondsSuspected) {
     double lost =
         SECONDS_OF_A_SUSPICION
             + UNSEEN_DELAY_SECONDS * secondsSuspected
             + ofLogs.getOrDefault(node.id(), 0.0);
-    return lost >= secondsToConnect(connections, node);
+    return lost >= (othersHaveRoom ? secondsToConnect(connections, node) : MOST_SECONDS);
   }
 
   private boolean hasBeenCalmFor(double seconds) {

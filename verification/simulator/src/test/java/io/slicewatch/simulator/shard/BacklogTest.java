@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardMessage.FetchState;
+import io.slicewatch.cluster.shard.ShardMessage.Progress;
 import io.slicewatch.cluster.shard.ShardMessage.Standing;
 import io.slicewatch.cluster.shard.ShardMessage.StatePage;
 import io.slicewatch.cluster.shard.ShardMessage.StateRefused;
@@ -173,6 +175,69 @@ class BacklogTest {
     rig.run(5);
     assertThat(rig.violated("sound", "id")).containsExactlyInAnyOrderElementsOf(planted);
     assertThat(rig.inconclusive()).isEmpty();
+  }
+
+  /** A feed keeps what it has routed for a session, in the room that leaders need. */
+  @Test
+  void aTwinThatPausesEndsItsSessions() {
+    rig.world.costs().startCounting();
+    play(RATE, 4);
+    rig.world.costs().setPrices(Duration.ofSeconds(1).toNanos(), 0);
+    play(RATE, 5);
+    Map<Long, Subscription> lastByCopy = new HashMap<>();
+    List<Boolean> pausesKeptSession = new ArrayList<>();
+    rig.world
+        .network()
+        .addObserver((_, to, message) -> {
+          if (message instanceof FeedMessage.Subscribing node && to.id() == 0) {
+            for (Subscription each : node.subscriptions()) {
+              Subscription last = lastByCopy.put(each.copy(), each);
+              if (last != null && last.windowBytes() > 0 && each.windowBytes() == 0) {
+                pausesKeptSession.add(last.session() == each.session());
+              }
+            }
+          }
+        });
+    stallShards();
+    play(RATE, 20);
+    resumeShards();
+    play(RATE, 5);
+
+    assertThat(pausesKeptSession).containsOnly(false);
+  }
+
+  /** A copy that scouts leaves the backlog to its twin, so nobody would work it off. */
+  @Test
+  void aTwinDoesNotStayPausedForACopyThatScouts() {
+    rig.world.costs().startCounting();
+    play(RATE, 4);
+    rig.world.costs().setPrices(Duration.ofSeconds(1).toNanos(), 0);
+    play(RATE, 5);
+    Map<Long, Long> windows = new HashMap<>();
+    rig.world
+        .network()
+        .addObserver((_, _, message) -> {
+          if (message instanceof FeedMessage.Subscribing each) {
+            each.subscriptions().forEach(one -> windows.put(one.copy(), one.windowBytes()));
+          }
+        });
+    stallShards();
+    play(RATE, 20);
+    resumeShards();
+    play(RATE, 2);
+    ShardCopy paused =
+        rig.copies().stream()
+            .filter(copy -> windows.getOrDefault(copy.id(), 1L) == 0)
+            .findAny()
+            .get();
+
+    Host host = rig.world.host(paused.node());
+    Address address = ShardRig.address(paused);
+    Actor twin = requireNonNull(host.actor(address));
+    host.schedule(0, () -> twin.receive(address, new Progress(0, true, true, true)));
+    rig.world.runFor(Duration.ofMillis(500));
+
+    assertThat(windows.get(paused.id())).isPositive();
   }
 
   @Test
