@@ -72,7 +72,9 @@ The first run showed what the microbenchmark lacked. The benchmark's total has a
 Types are now paired two at a time. And its tags had lost their proofs, which is also the likely cause of the lone suspects in earlier drains. Those were needless.
 
 In the second, a quarter of the passes' time went to passes of only some rules. Near the frontier, one deadline with a wide error stopped its rule short of the others, and the stretch was decoded again.
-So a copy that is 3 s behind now stays a whole race away from its frontier.
+So a copy that is 3 s behind now stays a whole race away from its frontier. In a third run such passes had a tenth of the time. Its pace says nothing, since its load fell 10 s behind its plan, and so it failed, with no false, missing or inconclusive verdict.
+
+**It costs latency afterwards.** While many deadlines from an outage pass, a busy shard stays short of its frontier by their error, which is up to 0.54 s after five minutes. That was not measured on real nodes.
 
 ## What failed, or was not built
 
@@ -82,6 +84,7 @@ So a copy that is 3 s behind now stays a whole race away from its frontier.
 | Passes of 524,000 events | The scan fell from 18% to 13%, and keys with two events and grouping took it back |
 | Rivals from one table of all a family's types | It looked safer, and was the first run above |
 | A Bloom filter alone | One false hit on a hot key would decode all its events, and in a small node make a crowd. After many hits, each is checked in a table |
+| Keeping every sketch | Each pass adds one as long as itself, and looks at them all. Two property tests take passes that are a tiny part of the bounds, and had not ended after 35 minutes. At most 128 are kept now, and 8 if they are small |
 | Asking the engine which of its keys are due, in place of asking it about each hash | Not built. It would save about 6%, and the reasoning about gaps has no such list |
 | Adding up a hot key's events while they are decoded | Not built. It would save about a fifth of the hot range, which is no longer the slowest |
 
