@@ -31,12 +31,12 @@ final class LoadReports {
     double rate = (double) (committed.accepted() - reportedEvents) / (PERIOD_NS / 1e9);
     double cores = shedder.measure(PERIOD_NS);
     CoreUse use = context.coreUse();
+    long lagNs = nowNs - committed.frontier().leastNs() - watch.periodNs(map.sourceWaitNs());
     watch.reviewPace(map, use);
     shedder.planForZones(map, context.self().node(), context.random());
     context.send(
         Address.agent(context.self().node()),
-        new LaneLoad(
-            lane, cores, rate, connections, use.kernel(), nowNs - committed.frontier().leastNs()));
+        new LaneLoad(lane, cores, rate, connections, use.kernel(), Math.max(0, lagNs)));
     reportedEvents = committed.accepted();
   }
 }

@@ -9,7 +9,8 @@ import io.slicewatch.cluster.runtime.Message;
  * @param cpuCores CPU time divided by elapsed time
  * @param kernelShare the share of the node's cores that all its packets take outside the process,
  *     or 0 from an earlier release
- * @param lagNs how far its committed frontier is behind the clock, or 0 from an earlier release
+ * @param lagNs how far its committed frontier is behind the clock, beyond the period at which its
+ *     sources send, or 0 from an earlier release
  */
 public record LaneLoad(
     int lane,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.log.LogMessage;
+import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.rules.RuleSet;
@@ -158,7 +159,18 @@ class CadenceTest {
 
     assertThat(framesOfEachIn10s.applyAsInt(0, 5)).isBetween(19, 21);
     var _ = framesOfEachIn10s.applyAsInt(25, 5);
+    List<LaneLoad> loads = new ArrayList<>();
+    world
+        .network()
+        .addObserver((_, _, message) -> {
+          if (message instanceof LaneLoad load) {
+            loads.add(load);
+          }
+        });
     assertThat(framesOfEachIn10s.applyAsInt(0, 5)).isBetween(9, 11);
+    assertThat(loads.subList(loads.size() - 4, loads.size()))
+        .as("the longer period is no delay to blame a node for")
+        .allMatch(load -> load.lagNs() < Duration.ofMillis(250).toNanos());
     assertThat(framesOfEachIn10s.applyAsInt(0, 35)).isBetween(19, 21);
     world.shutDown();
   }
