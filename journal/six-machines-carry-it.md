@@ -11,6 +11,7 @@ Each question was written down before its run.
 4. Six hold, so where is the next limit? Do 64 machines of one core, which have other ticks, paces and placement, recover from a loss each minute and a pause as six do? If they do, what gives way first at two and a half times the load?
 5. With all of the fixes, and at full state: where does the time go on six?
 6. That run fell behind, on hosts that withheld far more than before. Was that the hosts, or a change since run 3? The same build and faults on other hosts can tell. Both runs count.
+7. Those hosts were as busy. So does run 3's build do better on the very same machines, from cold?
 
 ## The machines
 
