@@ -56,6 +56,8 @@ In the simulator a primary with 2,500 sources stood still for 450 ms of each 550
 
 **The cost.** A large node that really loses packets keeps its logs for some 6 s longer: 9.5 s on real machines, at a loss of 20%. A starved one keeps its copies for 30 s longer, while their twins cover for them.
 
+**What it does not do.** It asks whether a trouble has cost enough, and not whether the move will end it ([N8103](bugs/N8103-lanes-move-among-starved-machines.md)).
+
 **The prices are rough.** A node of four cores made about 500 handshakes a second, on half a core. Copies of 1.1 GB took 20 to 50 s to go live beside the load. A price that is wrong by half costs only that much of the wait.
 
 **Wrong guesses.** I first made each further shrinking of a node wait for the whole price again, and a node that stayed starved was then relieved by one step in 40 s. And I expected alerts within 2 s in the simulator's test. The stalls alone cost more.

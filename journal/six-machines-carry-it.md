@@ -1,4 +1,6 @@
-# Six machines carry the main job
+# Six machines carry the main job, on quiet hosts
+
+**They carried it from cold in three runs of five, and were 20 to 70 s late in the last two,** whose hosts withheld about two cores from half of the machines. Those two are the only runs of 65c82cbc. No verdict was wrong in any.
 
 ## The questions
 
@@ -15,10 +17,10 @@ Each question was written down before its run.
 
 ## The machines
 
-Runs 1, 2, 3 and 5 each had six virtual machines of **eight** cores and 32 GiB. Each node was pinned to four of them, with `--memory 15g`, TLS and 20,000 open files. Ten machines of four cores played the load.
+Runs 1 to 3 and 5 to 7 each had six virtual machines of **eight** cores and 32 GiB. Each node was pinned to four of them, with `--memory 15g`, TLS and 20,000 open files. Ten machines of four cores played the load.
 The network is tunnelled, with round trips of 2 ms or more. The tunnel was not pinned, and takes about a core. So these are nodes of four cores, and not the machines of four cores that fell behind before, which were not tried again.
 
-Each run had other hosts, which are shared, and whose processors differ by up to twofold. **Each figure is from one run.** Runs 1 to 3 had temporary counters.
+Each but the last had other hosts, which are shared, and whose processors differ by up to twofold. **Each figure is from one run.** Runs 1 to 3 had temporary counters.
 
 ## Three runs on the way
 
@@ -26,16 +28,56 @@ Each run had other hosts, which are shared, and whose processors differ by up to
 |---|---|---|---|
 | New in it | | Moves that pay, an even start, the slack for half of the sources, and the first fixes of feeds and credit | Fewer frames in a jam, the move of one late lane, and more of those fixes |
 | Lanes' connections on a node at first | 10,100 to 16,500 | 13,100 to 13,500 | 13,200 to 13,400 |
-| The latest alert from cold | 4.4 s, and over 2 s until 75 s. One machine of the load had half of its time withheld | 1.8 s | 1.1 s |
-| Calm: the latest alert of most 5 s | 0.9 to 1.3 s | 0.8 to 1.3 s | 0.9 to 1.4 s |
-| A host withholds 2 to 3 of a machine's cores | Only in the pause, below | For 8 s: 3.6 s, and nothing moved. Again 5 s later: evicted when alerts were 7 s late, and they reached 15 s | For 10 s: 6.9 s, and nothing moved |
-| A machine loses 5% of its packets for 6 s | | | 1.6 s, and nothing moved |
-| One loses 20% for 20 s | | | Evicted after 9.5 s. Alerts reached 8.7 s |
+| The latest alert from cold | 4.4 s, and over 2 s until 75 s. One machine of the load had half of its time withheld | 2.1 s | 1.4 s |
+| Calm: the latest alert of most 5 s | 0.9 to 1.3 s | 0.9 to 1.5 s | 1.0 to 1.4 s |
+| A host withholds 2 to 3 of a machine's cores | Only in the pause, below | For 8 s: 3.9 s, and nothing moved. Again 5 s later: evicted when alerts were 7 s late, and they reached 18 s | For 10 s: 7.1 s, and nothing moved |
+| A machine loses 5% of its packets for 6 s | | | 1.8 s, and nothing moved |
+| One loses 20% for 20 s | | | Evicted after 9.5 s. Alerts reached 9.6 s |
 | A pause of 10 s: leaders level after | 15 s. A node was evicted | 20 s at the median range, and over 30 for the last. Two nodes led three lanes. Two were suspects for 7 s, and none was evicted | **11 s**, at a quarter of the state. Nothing moved |
-| A kill, after an eviction | Its heir was evicted too. 21 s late until the end | An heir with four lanes jammed. 10 to 28 s late until the end | It had three lanes. 6.0 s, and prompt after 15 s. 50 s later a starved node was evicted, onto nodes without the open files, and alerts reached 20 s |
+| A kill, after an eviction | Its heir was evicted too. 21 s late until the end | An heir with four lanes jammed. 10 to 29 s late until the end | It had three lanes. 6.3 s, and prompt after 15 s. 50 s later a starved node was evicted, onto nodes without the open files, and alerts reached 20 s |
 | Verdicts | None wrong of 34,254. But `bench` gave up on the hot account's last step, whose [races](races.md) took 150 s | All 37,009 right | All 25,505 right |
 
 Run 1 already carried the load, so that is not the gain of the changes here. The release had fallen behind for good on such machines.
+
+## The last build, on busy hosts
+
+Both runs are `bench --warmup 210 --seconds 210 --seed 81006` at 65c82cbc, with a pause of 10 s at 270 s and a kill at 340. **Neither had a calm to measure at full state, and both were behind before the pause.**
+
+| | 5: 65c82cbc | 6: 65c82cbc | 7: 152e83e9, on run 6's machines, for 70 s |
+|---|---|---|---|
+| Withheld, of a machine's eight cores | Under 1 from 70 to 130 s. Then 1.0 to 3.4 on all six | 1.7 to 2.0 on three, even before the load | 2.0 to 3.0 on four, even before the load |
+| The latest alert from cold | 4.6 s | 44 s, and under 3 s after 95 | 22 s, and 6.8 at the end |
+| Then, before any fault | 1.2 to 1.8 s in most of 65 to 130 s. From 145 s on, 5 to 27 s | Up to 73 s | |
+| Measured time: a typical alert, and p99 | 22 s, 94 s | 18 s, 46 s | |
+| Nodes evicted; logs that left a slow disk | 4; 14 | 6; 4 | None, but two were taken for silent in the first 4 s |
+| Verdicts, with no event dropped | All 39,715 right | All 40,023 right | One part of ten had not reported when the machines were given back. The others' 5,937 were right |
+
+The build that had been within 1.4 s on quiet hosts was 22 s late on these. So the hosts are enough to explain the two runs. That does not rule out a loss since 152e83e9, and **65c82cbc has not been seen on quiet machines**.
+
+They showed three faults. Lanes are still moved onto machines that are as starved ([N8103](bugs/N8103-lanes-move-among-starved-machines.md)). Many twins give up their state at once ([N8104](bugs/N8104-twins-give-up-their-state-together.md)).
+And a lane's longer period was counted against its nodes ([N8105](bugs/N8105-a-longer-period-counted-as-delay.md)).
+
+## Where the time goes
+
+Each column is the only run that had the phase undisturbed. A cell of cores is the median machine's and then the highest, of a node's four.
+
+| | Cold, run 3 | Calm at full state, run 2 | The 11 s after the pause, run 3 | The 15 s after the kill, run 3 | 210 to 269 s, run 5 |
+|---|---|---|---|---|---|
+| Took | Typical alert 0.77 s, slowest 1% 1.1 | 0.75 s, 1.2 | Leaders level after 11 s | Latest alert 6.3 s | 16 s, 45 |
+| The limit | 0.56 s: a period, half a tick and the hops | The same | 5.4 s: 20M events on top of 2M a second, at the calm 4.2 CPU-s per million, on 24 cores | 1.3 s: that, and the time to notice | 0.56 s |
+| Lanes: half, 90%, the last | 0.63, 0.66, 0.67 s behind | 0.62, 0.64, 0.65 | All level 7 to 11 s after it | Heirs level after 2.2, 2.9 and 4.2 s | 3.3, 8.5, 10.5 s behind |
+| Copies: half, 90%, the last | 0.80, 0.88, 0.91 s behind | 0.76, 0.84, 0.85 | On time after 10, 22 and 23 s | | 18 s, 147, never |
+| Computing | 1.35, 1.40 | 1.16, 1.27 | 1.52, 1.56 | 1.83, 1.93 | 1.69, 2.01 |
+| In the kernel: sockets and files | 0.40, 0.45 | 0.24, 0.28 | 0.37, 0.41 | 0.45, 0.47 | 0.40, 0.52 |
+| Of those two, shards | 0.67, 0.78 | 0.61, 0.74 | 0.56, 0.65 | 0.80, 1.00 | 0.61, 0.83 |
+| Of those two, lanes | 0.48, 0.54 | 0.44, 0.64 | 0.78, 0.86 | 0.88, 1.05 | 0.71, 1.16 |
+| Of those two, TLS handshakes | 0 | 0 | 0 | 0.15, 0.35 | 0.15, 0.26 |
+| Waiting for the disk | 0.04, 0.05 | 0.05, 0.07 | 0.03, 0.05 | 0.03, 0.09 | 0.05, 0.06 |
+| Withheld by the host | 0.03, 0.04 | 0.08, 0.35 | 0.02, 0.05 | 0.04, 0.26 | 0.69, 1.59 |
+| Idle | 1.71, 1.89 | 1.98, 2.81 | 1.62, 1.74 | 1.30, 2.11 | 1.05, 1.86 |
+| Why the last were last | The hot range's twin, while code was cold | Nothing stood out | Paused twins. Before that, nothing was judged for 3 s, and then rounds of credit filled the tunnels | The heir whose host was busiest | Lanes piled up on starved machines, whose tunnels lost 1,000 to 2,400 packets a second |
+
+The rest of the four is the tunnel's. In calm 0.53 s of an alert is the sources' period. In every phase a quarter of the cores or more are idle, so **what stands in the way is packets and waiting, and not computing**.
 
 ## Packets are the limit of a node's lanes
 

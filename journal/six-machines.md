@@ -102,4 +102,4 @@ The parts had not reported 35 s later, so this run is **unchecked** too. The tar
 
 ## Again: with the catch-up's fixes
 
-[Six machines now carry it](six-machines-carry-it.md).
+[Six machines now carry it, on quiet hosts](six-machines-carry-it.md).

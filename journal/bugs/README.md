@@ -836,6 +836,9 @@ read only by its author.
 | [N8100](N8100-a-busy-node-lost-its-lanes.md) | fixed | a node that was only busy lost its lanes, which made a short trouble long |
 | [N8101](N8101-memory-kept-work-on-a-starved-node.md) | fixed | with a large state, a node that stayed short of CPU was not relieved |
 | [N8102](N8102-shards-in-doubt-are-moved-and-cut.md) | open | after a stall that drops events, a busy cluster loses ground, and moves and cuts its shards |
+| [N8103](N8103-lanes-move-among-starved-machines.md) | open | when most machines are starved, lanes move from one to the next |
+| [N8104](N8104-twins-give-up-their-state-together.md) | open | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
+| [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
 | [N8050](N8050-a-quiet-source-holds-up-each-round.md) | fixed | a quiet source held up each round of a backlog |
 | [N8051](N8051-an-old-tag-loses-its-proof.md) | fixed | after a stall, events with a tag could race all the same |

@@ -1,0 +1,15 @@
+# N8103: when most machines are starved, lanes move from one to the next
+
+State: open
+
+**Found by** a model, in two runs on [six machines](../six-machines-carry-it.md#the-last-build-on-busy-hosts) whose hosts withheld about two cores from half of them.
+
+**How it showed.** Ten nodes were evicted in the two runs, about one in each 90 s. In the first case of one run, alerts were 7 s late when the lanes left, and 44 s late 45 s later: one heir was as starved, and its third lane fell 19 s behind.
+Lanes also left disks that were only slow for want of CPU, 18 times. No verdict was wrong.
+
+**Cause.** [The price of a move](../payback.md) says when a trouble has cost as much as its remedy. It takes for granted that the remedy works. An evicted node's lanes go to their backups, whatever those can carry.
+Only one node in 30 s may be evicted, which slows the round and does not stop it. Moves off a slow disk have no price at all. [N8105](N8105-a-longer-period-counted-as-delay.md) made some evictions come sooner.
+
+**To try.** Have nodes report what their host withholds, and evict only if each heir could take its lane's packets. Take one lane and not all. Whether staying would have been better was not measured.
+
+**Test.** None. The simulator charges nothing for a packet.
