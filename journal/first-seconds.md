@@ -6,7 +6,7 @@ After a pause of 10 s at 2M events/s from 40,000 sources, the slowest range did 
 After one of 300 s, nothing was judged for 25 s.
 
 Temporary probes logged each lane's frontier at every tick, the source that held it, every connection by kind, and each emitter's frames and readings. Most runs had four nodes of two cores, and 12,000 sources at 500,000 events/s.
-The load had four cores and filled them. Open files were cut, so that 40% of the sources had no standby connection. **Each figure is one run,** and those after a pause of 10 s had [the short wait](#the-wait-for-newcomers), which saved 2 s. Every verdict was right, but for the run of 300 s, whose buffers overflowed.
+The load had four cores and filled them. Open files were cut, so that 40% of the sources had no standby connection. **Each figure is one run,** and those in the table for a pause of 10 s had [the short wait](#the-wait-for-newcomers), which saved 2 s. Every verdict was right, but for the run of 300 s, whose buffers overflowed.
 
 ## The changes
 
@@ -21,6 +21,9 @@ The load had four cores and filled them. Open files were cut, so that 40% of the
 | A source leaves out a frame that would only repeat that it is out of credit | Half as many frames while it waits, in `WaitingForCreditTest`. Lanes of 0.4.0 still get them all, since their rounds wait for those frames |
 | [A killed node no longer stops a sender](bugs/N7001-a-kill-takes-longer-than-in-0.3.0.md) | See there |
 | [The wait after every node was down](#after-every-node-was-down) runs while known sources return | 7 of its 38 s had gone to that |
+
+With the final code, and the full wait, lanes were level 6.7 s after a pause of 10 s, and the load's cores were full from 3.3 s on. There were 3,700 connections, of which 20 were for the directory.
+No run before the changes had that load, so **no gain in time is shown for the short pause.** The one with 20,000 sources took 7.0 s, and made 17,700 connections.
 
 ## The wait for newcomers
 
