@@ -706,7 +706,6 @@ read only by its author.
 | [N6954](N6954-scout-forgets-a-newer-event.md) | fixed | the scout forgot an event, and reported a false violation |
 | [N6600](N6600-a-stopped-feed-rests-for-half-of-the-stop.md) | fixed | after a pause of 60 s, checking stood still for 30 s more |
 | [N6601](N6601-a-long-collection-is-taken-for-a-failure.md) | fixed | in a backlog, a long garbage collection was taken for a node's failure |
-| [N6602](N6602-a-lane-moves-in-a-cold-start.md) | open | a new cluster may move a lane in the first seconds of its load |
 | [N6602](N6602-a-lane-moves-in-a-cold-start.md) | fixed | a new cluster may move a lane in the first seconds of its load |
 | [N6751](N6751-handshakes-hold-every-rule.md) | fixed | a new backup's handshakes held every rule for seconds |
 | [N6752](N6752-slow-machines-skip-their-rehearsal.md) | fixed | the slowest machines skipped their rehearsal |
