@@ -843,6 +843,7 @@ read only by its author.
 | [N7901](N7901-one-wide-event-crowds-every-rule.md) | fixed | one event with a wide bound gave every rule a `crowded` gap |
 | [N7902](N7902-a-backlog-makes-a-crowd.md) | partly fixed | a backlog's wide bounds can make a `crowded` gap |
 | [N7903](N7903-a-pass-that-recalls-awaits-input.md) | fixed | a pass that ended for its recalls from tiles waited for new input |
+| [N8300](N8300-two-passes-turn-each-other-away.md) | fixed | two copies that borrowed memory in stages turned each other away for ever |
 | [N8150](N8150-every-pass-on-a-small-node-dropped-its-arrays.md) | fixed | on a small node every full pass dropped its arrays, and the collector kept it behind |
 | [N8151](N8151-twins-on-small-nodes-trail-for-good.md) | open | on small, busy nodes the twins may trail for minutes |
 | [N7951](N7951-a-twin-pauses-for-a-scout.md) | fixed | a twin paused for a copy that scouted, and neither worked off the backlog |

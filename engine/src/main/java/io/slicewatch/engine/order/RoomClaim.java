@@ -6,6 +6,8 @@ final class RoomClaim {
   private int parts;
   private boolean isWaiting;
   private boolean wasRefusedInRound;
+  private boolean wasServedInAttempt;
+  private boolean staysFirst;
 
   RoomClaim(SharedRoom room) {
     this.room = room;
@@ -21,7 +23,8 @@ final class RoomClaim {
 
   /** Takes more parts until {@link #giveBack}, or else joins the queue and returns false. */
   boolean take(int wanted) {
-    isWaiting = !room.take(this, wanted);
+    isWaiting = !room.take(this, wanted, staysFirst);
+    wasServedInAttempt |= !isWaiting;
     wasRefusedInRound |= isWaiting;
     parts += isWaiting ? 0 : wanted;
     return !isWaiting;
@@ -36,6 +39,20 @@ final class RoomClaim {
     return isWaiting;
   }
 
+  /**
+   * An attempt may borrow in stages, and two that each went to the back of the queue after the
+   * first would turn each other away for ever. So one that was served and then refused stays first
+   * through its next turn.
+   */
+  void endAttempt() {
+    if (wasServedInAttempt && isWaiting) {
+      staysFirst = true;
+    } else if (wasServedInAttempt && staysFirst) {
+      leave();
+    }
+    wasServedInAttempt = false;
+  }
+
   /** A claim that has not asked since the last call loses its place, so that it blocks no other. */
   void endRound() {
     if (isWaiting && !wasRefusedInRound) {
@@ -46,6 +63,7 @@ final class RoomClaim {
 
   void leave() {
     isWaiting = false;
+    staysFirst = false;
     room.leave(this);
   }
 }

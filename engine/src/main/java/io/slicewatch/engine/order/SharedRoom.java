@@ -20,12 +20,19 @@ public final class SharedRoom {
   }
 
   /** A borrower that is refused must soon ask again, or {@link #leave}. */
-  synchronized boolean take(Object borrower, int parts) {
+  boolean take(Object borrower, int parts) {
+    return take(borrower, parts, /* staysFirst= */ false);
+  }
+
+  /** The same. One that {@code staysFirst} may ask for more, and must {@link #leave} afterwards. */
+  synchronized boolean take(Object borrower, int parts, boolean staysFirst) {
     waiting.add(borrower);
     if (parts > freeParts || !waiting.getFirst().equals(borrower)) {
       return false;
     }
-    waiting.removeFirst();
+    if (!staysFirst) {
+      waiting.removeFirst();
+    }
     freeParts -= parts;
     return true;
   }
