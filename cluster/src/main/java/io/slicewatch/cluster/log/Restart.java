@@ -70,7 +70,8 @@ final class Restart {
       return null;
     }
     // An empty disk shows nothing of how long the segment was. The restored copy seals it.
-    boolean yields = contents.head() == null && isPeerRestored && !isRestored;
+    // Of two restored copies, one without its head would give up all of a lane's entries.
+    boolean yields = contents.head() == null && isPeerRestored && !(isRestored && isPeerHeadless);
     if (yields ? contents.tail().end() > peerEnd : contents.tail().end() >= peerEnd) {
       boolean losesEntries = isRestored && (isPeerRestored || isPeerHeadless);
       return new FencedContents(contents.head(), contents.tail(), losesEntries);

@@ -3,6 +3,7 @@ package io.slicewatch.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
@@ -10,10 +11,15 @@ import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every node's folder is put back from a copy, and marked, while the applications run on. */
 class RestoredFoldersTest extends ClusterScenario {
@@ -88,6 +94,26 @@ class RestoredFoldersTest extends ClusterScenario {
       run(5_000);
     }
     assertThat(violated()).hasSize(102);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aLaneKeepsItsEntriesThoughOneCopysHeadIsDamaged(int role) {
+    LogChain lane = cluster.map().log(0);
+    int node = lane.open().holders().get(role);
+    List<FakeDisk.Image> copies = new ArrayList<>(copy());
+    Map<String, byte[]> files = new TreeMap<>(copies.get(node).files());
+    files.replaceAll((path, bytes) -> path.matches("log/0/.*/head") ? new byte[9] : bytes);
+    copies.set(node, new FakeDisk.Image(files));
+    List<Long> lostFrom = new ArrayList<>();
+    cluster.onNewMap(map ->
+        map.log(0).segments().stream()
+            .flatMap(segment -> Stream.ofNullable(segment.loss()))
+            .forEach(loss -> lostFrom.add(loss.fromOffset())));
+
+    putBack(copies);
+
+    assertThat(lostFrom).isNotEmpty().allMatch(offset -> offset > lane.trimOffset());
   }
 
   private List<FakeDisk.Image> copy() {
