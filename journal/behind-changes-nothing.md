@@ -17,14 +17,14 @@ On 6464c5bd all nine failed, in one run each. **None lost an event or gave a fal
 | Four withdrawals and two 429s, under mixed faults | A stated wait, with the uncertainty of a paused node. The 429s came in a partition and a pause | Not seen in two later runs |
 | `late` in a run's first second | A type's first post on a cold node is a newcomer, as the manual says | **Most runs still fail by this.** The check was not loosened |
 | A few `race` suspects | A deadline's bound is rounded up to a power of two | As documented |
-| A resolution that came twice | It is stored again after a later violation | As documented |
+| A resolution that came twice | It is stored again for each violation that is stored after it: 30 times in one run | As documented |
 | A twin over 45 s behind | It rests while its leader is late | As documented, up to three minutes |
 
-Thirteen runs on later builds, of eight scenarios, lost nothing and gave no false violation either. Three passed, and the others failed only by the last four rows, or as below.
+Twenty runs on later builds, of twelve scenarios, lost nothing and gave no false violation either. Three were on 65c82cbc. Six passed, and the others failed only by the last four rows, or as below.
 
 Not traced:
 
-- Sources that are born in an outage get 330 to 370 needless `clock` gaps, and alerts about 90 s late. It is the same before and after this work (three runs of a silent outage, and one with killed nodes on a late build). Three cores may be the cause.
+- Sources that are born in an outage get 330 to 370 needless `clock` gaps, and alerts about 90 s late. It is the same before and after this work (five runs, of which two were before). Three cores may be the cause.
 - One `status` under mixed faults showed a lag of 105 s and named no wait.
 
 ## The simulator
@@ -41,5 +41,9 @@ The first design charged the time to the shard's actor. That made it miss its he
 
 No failure was a false or lost violation. The seeds are 15000000038, 15000002125, 15000002270, 15000002022, 15000003002 and 15000003109, on those builds. It is not shown that they would also fail without the backlog, though seed 14000810046 with `--crowded` has such a `window:` suspect on 6464c5bd.
 Seed 15000001030 had two meanings of one name after a restore, as in N6953. **No planted bug shows that the new invariant has teeth.**
+
+One of the four such seeds in CI found [N8251](bugs/N8251-a-damaged-head-gives-up-a-restored-lane.md), once other changes had altered its history.
+
+Of 400 fresh seeds without a backlog, four failed, and all four fail on 6464c5bd too. Two are N7952, and 14000925392 looks like N6953. In 14000925308, an event that a source lost with its host is in no gap (`NO_SILENT_MISS`). That is not traced.
 
 `SieveIsInvisibleTest` failed 6 of 4,009 fresh cases. In four, the sieved and the plain engine stop at different cuts after the trace's end, and the test compares what follows. Two were N7903, a delay.

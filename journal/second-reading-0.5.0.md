@@ -77,7 +77,7 @@ Its own changes are marked, and had no second reader.
 | Admission was updated after the entry's end | A disk that had just filled let the frontier move once more. `PostedBridgesTest` failed in CI | Updated before as well |
 | New logs are placed by count | Five nodes on one machine got the verdict log on two of their three voters. `LostVerdictsTest` failed in CI, since no controller was left to give them up | Ties are broken away from voters, where two nodes or more do not vote. The first form did so in any cluster, and failed `OutagesTest.whatAWrongVouchLosesBlamesNobody`, whose lost node then held a copy of that log. Both tests are unchanged, and **both rest on a placement that nothing promises** |
 
-The reader found no fault in the shorter wait for newcomers. Its author then saw it make a false violation on real processes ([N8004](bugs/N8004-a-short-wait-left-a-new-agent-late.md)), and took it out.
+The reader found no fault in the shorter wait for newcomers. Its author then saw it make a false violation on real processes ([N8004](bugs/N8004-a-short-wait-left-a-new-agent-late.md)), and took it out. It also missed the livelock of two copies that borrow room in stages, which another model found (N8300).
 
 ### Changed tests
 

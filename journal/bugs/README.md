@@ -783,6 +783,7 @@ read only by its author.
 | [N8003](N8003-rounds-of-credit-wait-for-readings.md) | fixed | rounds of credit waited for a few sources' readings of the clock |
 | [N8004](N8004-a-short-wait-left-a-new-agent-late.md) | fixed | with a shorter wait for newcomers, a new agent's first event was late |
 | [N8250](N8250-a-stated-wait-counts-twice.md) | fixed | a stated wait behind a slow answer counted twice, and made a gap |
+| [N8251](N8251-a-damaged-head-gives-up-a-restored-lane.md) | partly fixed | after a restore, one damaged head gave up a whole lane |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
 | [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
 | [N5002](N5002-stated-delay-is-called-a-trouble.md) | fixed | a delay that a sender had stated was called a trouble |
