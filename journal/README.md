@@ -170,6 +170,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [entries-in-pieces](entries-in-pieces.md): An entry that shards and declarations multiply
 - [request-memory](request-memory.md): Memory for requests and connections
 - [catching-up](catching-up.md): Catching up after a stall
+- [catching-up-measured](catching-up-measured.md): Catching up, fourth attempt: before and after
 - [one-scheduler](one-scheduler.md): One rule for a shard's CPU
 - [rehearsal](rehearsal.md): A node rehearses before it takes work
 - [event-path](event-path.md): How far tuning can take the main job

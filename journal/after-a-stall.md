@@ -1,7 +1,7 @@
 # After a stall, third attempt
 
 **Neither target for a pause is met.** A pause of 10 s takes 23 to 26 s to work off, where 15 are allowed. After one of 60 s the cluster now gains steadily, at a pace that would take about 135 s, where 90 are allowed.
-A kill and a cold start no longer cut ranges. 3M events/s was not measured again, since its one command had an error.
+A kill and a cold start no longer cut ranges. 3M events/s was not measured again, since its one command had an error. [The fourth attempt](catching-up-measured.md) follows.
 
 ## The problem
 
