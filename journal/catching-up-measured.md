@@ -1,7 +1,7 @@
 # Catching up, fourth attempt: before and after
 
 **Both pauses now meet their least targets in three runs of three, and neither meets the aim** of being level within as long as the pause lasted. The code before this attempt just met them too, on a quiet host.
-The large gains are in a backlog of five minutes and in state beyond memory.
+The large gains are in state beyond memory, and in a backlog of five minutes, which was checked at twice the load in one run of two.
 
 All runs have four nodes of three cores, and 2M events/s from 40,000 sources, on a virtual machine of 32 AMD EPYC cores that ran nothing else. "Withheld" is the CPU time that its host kept back.
 
@@ -58,6 +58,21 @@ Each commit played its own load. c5d5c733 lacks the later limit on sketches, and
 
 ## Five minutes
 
+Two runs at f6e228b0, each with every verdict right, no gap and no move of a lane. There was no time for a third, nor to run 0.4.0 in turn. The limits are those of the first table.
+
+| | First run | Second run |
+|---|---|---|
+| **All was judged after** | **169 s, or 1.77 times the load** | **139 s, or 2.16 times** |
+| Done: lanes; ranges; twins | 145, 169 and 185 s | 134, 139 and 144 s |
+| Half of the backlog was judged after about | 79 s | 70 s |
+| CPU-s per million: in calm before it, and in the catch-up | 4.30, 2.81 | 2.72, 2.33 |
+| Cores, of 12: shards; lanes and links; disk; collector and compiler; not in use | 5.0; 3.8; 0.4; 0.7; 2.0 | 4.8; 4.0; 0.3; 0.8; 2.0 |
+| The busiest shard's thread: running, and waiting for a core | 0.67, 0.21 | 0.76, 0.08 |
+| Why the last were last | Shards fell from 2.2 to 1.3 times the load once twins were three minutes behind. Four new copies were made, and when is not known | Lanes set the pace, and shards followed within 17 s |
+| Withheld, CPU-s | 22 | 4 |
+
+### On the way
+
 One run each. All were stopped early, and are unchecked.
 
 | Commit | New in it | Logged, times the load | Judged | Cores: shards, lanes | Withheld |
@@ -93,9 +108,9 @@ In the last, 10.1 of the 12 cores were busy, at 2.74 CPU-s per million.
 | Of | What | The measurement |
 |---|---|---|
 | A pause of 10 s within 10 | Nothing is judged for 3 s, while lanes wait for newcomers | A wait of 1.3 s [gave a false violation](bugs/N8004-a-short-wait-left-a-new-agent-late.md) |
-| Four times the load | The CPU. At 2.74 CPU-s per million, 12 cores allow 2.2 times | The shares above. None is a fifth |
+| Four times the load | The CPU. At 2.3 to 2.8 CPU-s per million, 12 cores allow 2.1 to 2.6 times | The shares above. None is a fifth |
 | | Each round of credit calls all 40,000 sources | A round takes 1.1 s for 2.5 s of events |
-| | Nodes need 8 s to agree on the time after five minutes | 3 s were judged in the first 11 |
+| | Nodes need 8 s to agree on the time after five minutes | 3 and 4 s were judged in the first 11 |
 | | A twin may trail by three minutes at most, so it copies in the middle of the catch-up | 7% of the CPU. [Letting it trail longer](feeding-leaders.md) would weaken that promise, and was not taken |
 | Six machines on busy hosts | Lanes still move onto machines that are as starved | [Two runs of five](six-machines-carry-it.md#the-last-build-on-busy-hosts) were tens of seconds late |
 
@@ -106,3 +121,5 @@ A model read them, and did not try these.
 - With `--source-wait 2s`, a crowded source that is out of credit repeats itself as seldom as every 1.45 s. A little jitter could make a needless `silent` gap.
 - A copy that is behind stays short of its frontier by up to one and a half races, until the frontier moves. One that stands still, as on a full disk, delays those alerts.
 - `EmitterSession.heldBack` sends a delay of 0 whenever credit trails the clock. Emitters of 0.4.0 may then send again in a tight loop.
+
+Three seeds fail, before these changes too, and are not traced: 14000925308 breaks `NO_SILENT_MISS`, and 14000810046 and 14000810092 fail with `--crowded`.
