@@ -68,17 +68,12 @@ final class Parts {
     }
   }
 
-  /** Gives a rule a gap that no lane has placed, right after its cut in each part. */
-  void doubt(int rule, Gap gap, long untilNs) {
+  /** Gives a rule a gap that no lane has placed, and that starts right after its cut in a part. */
+  void doubt(Engine engine, int rule, Gap gap, long untilNs) {
     stopPouring();
     BitSet only = new BitSet();
     only.set(rule);
-    for (Engine engine : engines) {
-      if (engine.cutNs(rule) != Engine.ABANDONED) {
-        long atNs = Math.max(engine.cutNs(rule) + 1, gap.fromNs());
-        engine.apply(new GapNotice.Stretch(atNs, gap, untilNs), only);
-      }
-    }
+    engine.apply(new GapNotice.Stretch(gap.fromNs(), gap, untilNs), only);
   }
 
   List<Engine> engines() {

@@ -7,6 +7,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
+import io.slicewatch.cluster.verdicts.VerdictMessage.ReadRange;
 import io.slicewatch.engine.PositionRange;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -50,7 +51,7 @@ final class VerdictReaders {
   /** Only batches that may reach into this range are wanted. */
   record Filter(PositionRange range, BatchPositions positions) {}
 
-  private record Queued(Address caller, Read read, @Nullable Filter filter) {}
+  private record Queued(Address caller, Read read, boolean isSearch, @Nullable Filter filter) {}
 
   private final Context context;
   private final Log log;
@@ -81,8 +82,16 @@ final class VerdictReaders {
     this.stored = new StoredBatches(log, runs);
   }
 
-  void read(Address caller, Read read, @Nullable Filter filter) {
-    long offset = Math.max(read.cursor(), runs.firstKept());
+  void read(Address caller, Read read) {
+    read(caller, read, false, null);
+  }
+
+  void search(Address caller, ReadRange read, @Nullable Filter filter) {
+    read(caller, Read.inOrder(read.cursor(), read.maxBytes(), 0), true, filter);
+  }
+
+  private void read(Address caller, Read read, boolean isSearch, @Nullable Filter filter) {
+    long offset = Math.max(read.cursor(), isSearch ? runs.firstStored() : runs.firstKept());
     int maxBytes = Math.clamp(read.maxBytes(), 0, MAX_PAGE_BYTES);
     long readable = stored.pastHole(offset);
     if (filter != null && readable == offset) {
@@ -102,7 +111,7 @@ final class VerdictReaders {
     } else if (readingBytes <= maxReadingBytes) {
       readStored(reader);
     } else if (queued.size() < MAX_WAITING) {
-      queued.add(new Queued(caller, read, filter));
+      queued.add(new Queued(caller, read, isSearch, filter));
     }
   }
 
@@ -176,7 +185,7 @@ final class VerdictReaders {
   private void readQueued() {
     while (!queued.isEmpty() && readingBytes <= maxReadingBytes) {
       Queued next = queued.removeFirst();
-      read(next.caller(), next.read(), next.filter());
+      read(next.caller(), next.read(), next.isSearch(), next.filter());
     }
   }
 

@@ -10,6 +10,7 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.cluster.runtime.Context;
@@ -37,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -205,14 +207,11 @@ public final class VerdictStore implements LogOwner {
   public void receive(Address from, Message message) {
     switch (message) {
       case Publish publish -> term().appender().publish(from, publish);
-      case Read read -> term().readers().read(from, read, null);
-      case ReadRange read ->
-          term()
-              .readers()
-              .read(from, Read.inOrder(read.cursor(), read.maxBytes(), 0), filterFor(read));
+      case Read read -> term().readers().read(from, read);
+      case ReadRange read -> term().readers().search(from, read, filterFor(read));
       case FindEnd _ -> replyAfter(BARRIER, from, this::bounds);
-      case FindSince find -> replyAfter(BARRIER, from, () -> span(find));
-      case PeekSince peek -> context.send(from, span(new FindSince(0, peek.timeNs())));
+      case FindSince find -> replyAfter(BARRIER, from, () -> span(find, searched()));
+      case PeekSince peek -> context.send(from, span(new FindSince(0, peek.timeNs()), runs.kept()));
       case Get get -> replyAfter(BARRIER, from, () -> values.get(get.key()));
       case Put put ->
           values
@@ -262,9 +261,14 @@ public final class VerdictStore implements LogOwner {
     return new End(runs.firstKept(), appliedEnd);
   }
 
-  private Span span(FindSince find) {
+  /** A violation that has expired may still be an alert, so searches read all that is on disk. */
+  private Stream<VerdictRun> searched() {
+    return map.level() < Release.THIRD_LEVEL ? runs.kept() : runs.all().stream();
+  }
+
+  private Span span(FindSince find, Stream<VerdictRun> among) {
     long first =
-        runs.kept()
+        among
             .filter(run -> run.maxTimeNs() >= find.timeNs())
             .mapToLong(VerdictRun::firstOffset)
             .findFirst()

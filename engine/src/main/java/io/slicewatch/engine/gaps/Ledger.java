@@ -93,6 +93,10 @@ final class Ledger {
     return dismissals.stream().takeWhile(word -> word.atNs() < timeNs).toList();
   }
 
+  boolean has(long gapId) {
+    return notices.stream().anyMatch(notice -> notice.precedesEvents() && notice.gapId() == gapId);
+  }
+
   boolean startsAnyAfter(long timeNs) {
     return lastStartNs > timeNs;
   }

@@ -145,6 +145,7 @@ final class StepRanges {
 
   private boolean holdsThroughout(boolean hasGap, boolean weighsEach) {
     List<Window> inexact = new ArrayList<>();
+    List<Window> overflowing = new ArrayList<>();
     for (int index = 0; index < owner.logs.length; index++) {
       WindowRange range = range(index, weighsEach);
       if (hasGap || (heedsDrops && mayHaveDrop(index))) {
@@ -158,12 +159,15 @@ final class StepRanges {
         inexact.add(window);
       }
       if (window.kind() == Window.Kind.SUM && !range.second().isExact()) {
-        mayOverflow = weighsEach;
-        return false;
+        overflowing.add(window);
       }
     }
-    for (Transition line :
-        inexact.isEmpty() ? List.<Transition>of() : plan.lines(step.route.trigger())) {
+    List<Transition> tried = inexact.isEmpty() ? List.of() : linesThatMayBeTried();
+    if (overflowing.stream().anyMatch(sum -> tried.stream().anyMatch(line -> reads(line, sum)))) {
+      mayOverflow = weighsEach;
+      return false;
+    }
+    for (Transition line : tried) {
       if (!isSame(line.guard(), inexact)
           || (mayHold(line.guard())
               && !line.assignments().stream().allMatch(set -> isSame(set.value(), inexact)))) {
@@ -171,6 +175,26 @@ final class StepRanges {
       }
     }
     return true;
+  }
+
+  /** Each state's lines, up to the first that surely holds. */
+  private List<Transition> linesThatMayBeTried() {
+    List<Transition> tried = new ArrayList<>();
+    for (List<Transition> ofState : plan.linesByState(step.route.trigger())) {
+      for (Transition line : ofState) {
+        tried.add(line);
+        if (line.guard() == null || Value.TRUE.equals(valueOf(line.guard()))) {
+          break;
+        }
+      }
+    }
+    return tried;
+  }
+
+  private static boolean reads(Transition line, Window window) {
+    List<Expr> parts = new ArrayList<>();
+    line.forEachExpr(parts::add);
+    return parts.stream().anyMatch(window::isReadAs);
   }
 
   private boolean mayHold(@Nullable Expr guard) {

@@ -6,6 +6,7 @@ import io.slicewatch.engine.gaps.Value;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Reach;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
@@ -62,6 +63,7 @@ public final class WindowPlan {
   final long quietLifeNs;
 
   private final Rule rule;
+  private final List<List<List<Transition>>> linesByTriggerAndState;
   private final List<List<Transition>> linesByTrigger;
   private final List<FarLimits> farLimits;
   private final BitSet readers = new BitSet();
@@ -80,10 +82,17 @@ public final class WindowPlan {
             .mapToInt(Route::mask)
             .distinct()
             .toArray();
-    this.linesByTrigger =
+    List<State> states =
+        Reach.from(version.rule(), 0, _ -> true).stream()
+            .mapToObj(version.rule().states()::get)
+            .toList();
+    this.linesByTriggerAndState =
         rule.triggers().stream()
-            .map(trigger ->
-                version.rule().states().stream().flatMap(state -> lines(state, trigger)).toList())
+            .map(trigger -> states.stream().map(state -> lines(state, trigger).toList()).toList())
+            .toList();
+    this.linesByTrigger =
+        linesByTriggerAndState.stream()
+            .map(byState -> byState.stream().flatMap(List::stream).toList())
             .toList();
     for (int trigger = 0; trigger < linesByTrigger.size(); trigger++) {
       readers.set(trigger, lines(trigger).stream().anyMatch(this::readsWindow));
@@ -120,9 +129,14 @@ public final class WindowPlan {
     return state.on().stream().filter(line -> line.triggers().contains(trigger));
   }
 
-  /** A trigger's lines in all states, with the rule's edits. */
+  /** A trigger's lines in all states that can be reached, with the rule's edits. */
   List<Transition> lines(int trigger) {
     return linesByTrigger.get(trigger);
+  }
+
+  /** The same, for each state in the order in which they are tried. */
+  List<List<Transition>> linesByState(int trigger) {
+    return linesByTriggerAndState.get(trigger);
   }
 
   FarLimits farLimits(int trigger) {

@@ -311,6 +311,23 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "state s { on a if c > 9 fail \"y\" on b fail \"x\" on asks if w == 1 fail \"z\" }",
+        "state s { on a if c > 0 on a if w == 1 fail \"y\" on b fail \"x\" }",
+        "state s { on b fail \"x\" } state never { on a if w + c == 1 fail \"y\" }"
+      })
+  void aSumThatNoLineCanComeToReadFreezesNothing(String states) {
+    emit(1000, 0, "x", "a", Long.MAX_VALUE);
+    emit(1200, 50, "x", "a", -5);
+    emit(1201, 50, "y", "a", 5);
+    emit(20_000, 0, "x", "b");
+
+    String windows = "window w = sum(a.n) in any 1s window c = count(a) in any 1s ";
+    assertThat(failures(rule(windows + states))).containsExactly("violation 20000");
+  }
+
+  @ParameterizedTest
   @CsvSource({"1000000, violation", "9000000000000000000, suspect"})
   void doubtAboutAMatchOutlastsTheTimersOnlyIfATotalMayOverflow(long amount, String kind) {
     emit(1000, 50, "x", "a", amount);

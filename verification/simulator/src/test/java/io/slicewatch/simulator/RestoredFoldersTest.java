@@ -56,6 +56,34 @@ class RestoredFoldersTest extends ClusterScenario {
   }
 
   @Test
+  void alsoIfTheCopyWasTakenWhileOneTypeLagged() {
+    List<Host> stragglers = lagOnlyHolds();
+    List<FakeDisk.Image> copies = copy();
+    stragglers.forEach(Host::resume);
+    Application passing = connect("passing", "capture");
+    passing.emit("capture", Map.of("case", "met"));
+    passing.close();
+    run(5_000);
+    putBack(copies);
+    run(45_000);
+    assertThat(violated()).isEmpty();
+    assertThat(subscriber.verdicts())
+        .anyMatch(v -> v.suspect() && v.binding().containsValue("met"));
+  }
+
+  /** Leaves one hold open, and no source of captures. Each lane has a source that is overdue. */
+  private List<Host> lagOnlyHolds() {
+    source.emit("hold", Map.of("case", "met"));
+    source.close();
+    List<Host> stragglers =
+        IntStream.range(0, 8).mapToObj(i -> connect("straggler" + i, "hold").host()).toList();
+    run(1_000);
+    stragglers.forEach(Host::pause);
+    run(2_000);
+    return stragglers;
+  }
+
+  @Test
   void sourcesOfLanesThatTheCopyLacksAreHeardAgain() {
     List<FakeDisk.Image> copies = copy();
     for (int lane = 0; lane < 4; lane++) {

@@ -2,11 +2,14 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.verdicts.Retention;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.SimulatedSubscriber;
@@ -70,6 +73,24 @@ class WithdrawalsTest {
 
     restartEveryNode();
     run(45);
+    assertOnlyWithdrawn(subscriber.violations().getLast());
+  }
+
+  @Test
+  void alsoOnceTheViolationHasExpired() {
+    reopenUnheard();
+    String ageNs = Long.toString(Duration.ofSeconds(12).toNanos());
+    Operator operator = new Operator(cluster);
+    operator.await(OperatorRequest.SetValue.of(Retention.AGE_KEY, ageNs));
+    run(60);
+    Address log = cluster.map().log(LogChain.VERDICTS).primary();
+    assertThat(operator.await(log, new VerdictMessage.Query(), Duration.ofSeconds(1)).orElseThrow())
+        .isInstanceOfSatisfying(
+            VerdictMessage.Summary.class, summary -> assertThat(summary.verdicts()).isZero());
+
+    world.network().healAll();
+    run(10);
+
     assertOnlyWithdrawn(subscriber.violations().getLast());
   }
 

@@ -36,7 +36,7 @@ final class SourceFaults {
   private final List<Tenant> tenants;
   private final Tenant lossy;
 
-  /** By name, the last time at which a source's host died, by the source's own clock. */
+  /** By name, a time of the cluster's by which a source's host had last died. */
   private final Map<String, Long> deathsNs = new TreeMap<>();
 
   private boolean givesTimesOfDeath;
@@ -160,7 +160,9 @@ final class SourceFaults {
   }
 
   private void noteDeath(Application application) {
-    deathsNs.merge(application.name(), application.clusterTimeNs(), Math::max);
+    // A host that was suspended may have died before it learned how far behind its clock was.
+    long deathNs = application.clusterTimeNs() + application.host().sleptNs();
+    deathsNs.merge(application.name(), deathNs, Math::max);
   }
 
   private void cutOff(String what, Client client) {

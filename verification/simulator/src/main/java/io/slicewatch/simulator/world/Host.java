@@ -161,8 +161,13 @@ public final class Host {
     return (suspendedAtNs == AWAKE ? world.elapsedNs() : suspendedAtNs) - sleptNs;
   }
 
+  /** For how long it has been suspended, in all. */
+  public long sleptNs() {
+    return world.elapsedNs() - awakeNs();
+  }
+
   private void restartClock() {
-    sleptNs = world.elapsedNs() - awakeNs();
+    sleptNs = sleptNs();
     suspendedAtNs = AWAKE;
   }
 
