@@ -702,7 +702,7 @@ read only by its author.
 | [N6950](N6950-otlp-retry-after-a-failover.md) | fixed | a retried OpenTelemetry log counted twice after a failover |
 | [N6951](N6951-late-event-cancels-later-failures.md) | fixed | a late event cancels held violations that it cannot have prevented |
 | [N6952](N6952-backtest-reads-behind-a-slow-disk.md) | fixed | the simulator's backtest gave up behind a slow disk's queue |
-| [N6953](N6953-twins-list-lost-entries-differently.md) | open | twins list different gaps for one suspect after a lane has lost entries |
+| [N6953](N6953-twins-list-lost-entries-differently.md) | fixed | twins list different gaps for one suspect after a lane has lost entries |
 | [N6954](N6954-scout-forgets-a-newer-event.md) | fixed | the scout forgot an event, and reported a false violation |
 | [N6600](N6600-a-stopped-feed-rests-for-half-of-the-stop.md) | fixed | after a pause of 60 s, checking stood still for 30 s more |
 | [N6601](N6601-a-long-collection-is-taken-for-a-failure.md) | fixed | in a backlog, a long garbage collection was taken for a node's failure |
@@ -783,6 +783,10 @@ read only by its author.
 | [N8004](N8004-a-short-wait-left-a-new-agent-late.md) | fixed | with a shorter wait for newcomers, a new agent's first event was late |
 | [N8250](N8250-a-stated-wait-counts-twice.md) | fixed | a stated wait behind a slow answer counted twice, and made a gap |
 | [N8251](N8251-a-damaged-head-gives-up-a-restored-lane.md) | partly fixed | after a restore, one damaged head gave up a whole lane |
+| [N8400](N8400-lost-entries-hid-only-the-lagging-types.md) | fixed | after a restore, a lane's gap covered only the types that had lagged |
+| [N8401](N8401-an-expired-violation-is-not-withdrawn.md) | fixed | a false violation stood because it had expired |
+| [N8402](N8402-the-simulated-operator-gave-a-false-time-of-death.md) | fixed | the simulator's operator gave a false time of death |
+| [N8403](N8403-a-sum-that-nothing-reads-freezes-a-key.md) | fixed | a window's sum that nothing read put its key in doubt for good |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
 | [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
 | [N5002](N5002-stated-delay-is-called-a-trouble.md) | fixed | a delay that a sender had stated was called a trouble |
