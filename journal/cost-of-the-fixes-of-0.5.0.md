@@ -1,6 +1,6 @@
 # What the fixes after 0.4.0 cost
 
-**No cost shows, and no gain is proved.** The main job with a kill was timed in turn with 0.4.0 (a32f0e7a), in two sets, each on a virtual machine of 32 cores that ran nothing else.
+**No cost shows, and no gain is proved.** The main job with a kill was timed in turn with 0.4.0 (a32f0e7a), in several sets, each on a virtual machine of 32 cores that ran nothing else.
 
 ```sh
 KILL_AFTER=57 CORES=3 bench/summary --rate 2000000 --sources 40000 --warmup 40 --seconds 45
@@ -33,5 +33,18 @@ Every verdict was right in all six runs. Steal favoured the new code in each pai
 | 4 | b6eb3572 | 3.17 | 4.0 | 4.7 | 12 |
 | 5 | 0.4.0 | 3.56 | 3.3 | 4.4 | 200 |
 | 6 | b6eb3572 | 3.38 | 2.9 | 3.5 | 129 |
+
+## The third set
+
+This is after the work on catching up. Every verdict was right in all six runs. Steal again favoured the new code, but runs 1 and 4 had the same, and there it took a tenth less CPU and had half the p99.
+
+| Run | Commit | CPU-s per million | p99, s | Worst, s | Longest wait to be accepted, s | Steal, CPU-s |
+|---|---|---|---|---|---|---|
+| 1 | 0.4.0 | 3.49 | 3.2 | 3.7 | 2.8 | 26 |
+| 2 | e1f756ab | 3.02 | 2.9 | 3.1 | 1.4 | 1 |
+| 3 | 0.4.0 | 4.23 | 8.3 | 9.2 | 3.5 | 73 |
+| 4 | e1f756ab | 3.16 | 1.7 | 2.2 | 1.3 | 26 |
+| 5 | 0.4.0 | 4.17 | 7.3 | 8.5 | 2.6 | 82 |
+| 6 | e1f756ab | 3.12 | 2.4 | 2.8 | 1.5 | 3 |
 
 The log agent was rewritten, and its rate has not been measured since.

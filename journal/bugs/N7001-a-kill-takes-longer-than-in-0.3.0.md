@@ -19,6 +19,6 @@ It needs nodes on the emitters' machine, no TLS, and very many sockets, so it is
 
 **Test.** `NodesUserTest`.
 
-**Left.** The search is inferred from that trace and from its cost. It was not caught in the act, and the fix has not been timed at full size.
+**Left.** The search is inferred from that trace and from its cost. It was not caught in the act. With the fix, and all the work on catching up, [three kills](../cost-of-the-fixes-of-0.5.0.md#the-third-set) held no event back for over 1.6 s, where 0.4.0 held some for 2.6 to 3.5 s.
 
 If the killed node led the controller, the election adds 0.5 s.
