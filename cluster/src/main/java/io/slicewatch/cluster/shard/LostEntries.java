@@ -49,7 +49,8 @@ final class LostEntries {
     long untilNs = loss.atNs() + Protocol.MAX_AHEAD_NS;
     List<Gap> placed = before == null ? List.of() : gapsAfter(before);
     for (Engine engine : parts.engines()) {
-      // A replay brings the loss again, to a state that may be past its start and have allowed for it.
+      // A replay brings the loss again, to a state that may be past its start and have allowed for
+      // it.
       if (before == null || !hasHeard(engine, placed)) {
         doubtFromCuts(engine, parts, untilNs);
       }

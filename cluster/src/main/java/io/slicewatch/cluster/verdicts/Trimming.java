@@ -13,7 +13,8 @@ import java.util.concurrent.TimeUnit;
 final class Trimming {
   /**
    * A shard that restarts repeats the verdicts since its checkpoint, which may be 18 minutes old.
-   * So expired verdicts stay in the log until they are this old, unless their room is needed. Until then they can be withdrawn too.
+   * So expired verdicts stay in the log until they are this old, unless their room is needed. Until
+   * then they can be withdrawn too.
    */
   private static final long REPLAYED_NS = TimeUnit.MINUTES.toNanos(20);
 

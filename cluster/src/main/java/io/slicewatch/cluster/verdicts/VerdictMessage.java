@@ -31,7 +31,9 @@ public interface VerdictMessage extends Message {
    */
   record FindSince(long number, long timeNs) implements VerdictMessage {}
 
-  /** The same for {@link Read}, but answered at once, so perhaps by a primary that has been deposed. */
+  /**
+   * The same for {@link Read}, but answered at once, so perhaps by a primary that has been deposed.
+   */
   record PeekSince(long timeNs) implements VerdictMessage {}
 
   /** The answer to the {@link FindSince} with this number: all are between these cursors. */
@@ -59,7 +61,8 @@ public interface VerdictMessage extends Message {
 
   /**
    * Like a {@link Read} in order, but the page may leave out any batch that has no violation or
-   * suspect whose binding reaches into these positions. It also gives the verdicts that have expired and are still on disk. It needs level 3.
+   * suspect whose binding reaches into these positions. It also gives the verdicts that have
+   * expired and are still on disk. It needs level 3.
    *
    * @param change the newest change of rules that the reader knows
    */
