@@ -9,6 +9,7 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.FindSince;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.cluster.verdicts.VerdictMessage.ReadRange;
+import io.slicewatch.cluster.verdicts.VerdictMessage.ReadRules;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Span;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ final class Withdrawals {
     final List<byte[]> unstoredBatches;
     final Withdrawer withdrawer;
     final FindSince question;
+    final Set<String> rules = new TreeSet<>();
 
     /** What is left to read, once the log has answered the question. */
     @Nullable Span left;
@@ -58,6 +61,7 @@ final class Withdrawals {
       this.news = news;
       this.unstoredBatches = new ArrayList<>(site.publisher.unpublished());
       this.withdrawer = new Withdrawer(site.program(), site.range, news, Lookups::couldSpare);
+      news.forEach(each -> rules.add(each.rule()));
       long fromNs = news.stream().mapToLong(LateNews::fromNs).min().orElseThrow();
       this.question = new FindSince(site.context.random().nextLong(), fromNs);
     }
@@ -133,15 +137,19 @@ final class Withdrawals {
     Span left = search.left;
     site.context.send(
         site.map().log(LogChain.VERDICTS).primary(),
-        left == null ? search.question : readFrom(left.first()));
+        left == null ? search.question : readFrom(left.first(), search));
     proceedAfter(RETRY_NS);
   }
 
-  private Message readFrom(long cursor) {
+  private Message readFrom(long cursor, Search now) {
     int change = site.map().changes().getLast().number();
-    return site.map().level() < Release.THIRD_LEVEL
-        ? Read.inOrder(cursor, PAGE_BYTES, 0)
-        : new ReadRange(cursor, PAGE_BYTES, site.range.first(), site.range.last(), change);
+    if (site.map().level() < Release.THIRD_LEVEL) {
+      return Read.inOrder(cursor, PAGE_BYTES, 0);
+    }
+    var range = new ReadRange(cursor, PAGE_BYTES, site.range.first(), site.range.last(), change);
+    return site.map().level() < Release.FOURTH_LEVEL
+        ? range
+        : new ReadRules(range, now.rules, now.question.timeNs());
   }
 
   private void proceedAfter(long delayNs) {

@@ -3,6 +3,7 @@ package io.slicewatch.cluster.verdicts;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,12 @@ public interface VerdictMessage extends Message {
    */
   record ReadRange(long cursor, int maxBytes, long firstPosition, long lastPosition, int change)
       implements VerdictMessage {}
+
+  /**
+   * The same, but the page may also leave out the batches of other rules, and those from before a
+   * time. It needs level 4.
+   */
+  record ReadRules(ReadRange range, Set<String> rules, long sinceNs) implements VerdictMessage {}
 
   /**
    * Stored verdicts in log order, and then any that were let pass.

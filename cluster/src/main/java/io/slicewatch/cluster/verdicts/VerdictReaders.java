@@ -8,7 +8,6 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.cluster.verdicts.VerdictMessage.ReadRange;
-import io.slicewatch.engine.PositionRange;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,8 +47,8 @@ final class VerdictReaders {
     }
   }
 
-  /** Only batches that may reach into this range are wanted. */
-  record Filter(PositionRange range, BatchPositions positions) {}
+  /** Leaves out the batches that are known to hold nothing that is wanted. */
+  record Filter(BatchPositions.Wanted wanted, BatchPositions positions) {}
 
   private record Queued(Address caller, Read read, boolean isSearch, @Nullable Filter filter) {}
 
@@ -95,8 +94,8 @@ final class VerdictReaders {
     int maxBytes = Math.clamp(read.maxBytes(), 0, MAX_PAGE_BYTES);
     long readable = stored.pastHole(offset);
     if (filter != null && readable == offset) {
-      readable = filter.positions.skip(offset, filter.range);
-      maxBytes = filter.positions.bytesToRead(readable, filter.range, maxBytes);
+      readable = filter.positions.skip(offset, filter.wanted);
+      maxBytes = filter.positions.bytesToRead(readable, filter.wanted, maxBytes);
     }
     Reader reader = new Reader(caller, read.cursor(), offset, maxBytes, read.ahead(), filter);
     if (readable > offset) {
@@ -196,7 +195,7 @@ final class VerdictReaders {
     Filter filter = reader.filter();
     if (filter != null && !batches.isEmpty()) {
       filter.positions.learn(reader.offset(), next, new TreeMap<>(batches));
-      batches.keySet().removeIf(offset -> !filter.positions.mayReach(offset, filter.range));
+      batches.keySet().removeIf(offset -> !filter.positions.mayReach(offset, filter.wanted));
     }
     long ahead = Math.max(next, Objects.requireNonNullElse(reader.ahead(), 0L));
     if (reader.ahead() != null && small.reachBackTo(ahead)) {

@@ -17,6 +17,7 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.services.StageLog;
+import io.slicewatch.cluster.verdicts.BatchPositions.Wanted;
 import io.slicewatch.cluster.verdicts.VerdictMessage.End;
 import io.slicewatch.cluster.verdicts.VerdictMessage.FindEnd;
 import io.slicewatch.cluster.verdicts.VerdictMessage.FindSince;
@@ -27,9 +28,11 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.Put;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Query;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.cluster.verdicts.VerdictMessage.ReadRange;
+import io.slicewatch.cluster.verdicts.VerdictMessage.ReadRules;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Refused;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Span;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Summary;
+import io.slicewatch.cluster.verdicts.VerdictReaders.Filter;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayDeque;
@@ -37,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -208,7 +212,8 @@ public final class VerdictStore implements LogOwner {
     switch (message) {
       case Publish publish -> term().appender().publish(from, publish);
       case Read read -> term().readers().read(from, read);
-      case ReadRange read -> term().readers().search(from, read, filterFor(read));
+      case ReadRange read -> search(from, read, _ -> true, Long.MIN_VALUE);
+      case ReadRules read -> search(from, read.range(), read.rules()::contains, read.sinceNs());
       case FindEnd _ -> replyAfter(BARRIER, from, this::bounds);
       case FindSince find -> replyAfter(BARRIER, from, () -> span(find, searched()));
       case PeekSince peek -> context.send(from, span(new FindSince(0, peek.timeNs()), runs.kept()));
@@ -243,18 +248,21 @@ public final class VerdictStore implements LogOwner {
     return Objects.requireNonNull(term);
   }
 
-  /** Gives null if the reader may know of a rule's version that this node does not. */
-  private VerdictReaders.@Nullable Filter filterFor(ReadRange read) {
-    if (map.change(read.change()) == null) {
-      return null;
-    }
+  private void search(Address caller, ReadRange read, Predicate<String> rules, long sinceNs) {
+    PositionRange range = new PositionRange(read.firstPosition(), read.lastPosition());
+    Wanted wanted = new Wanted(range, rules, sinceNs);
+    // Otherwise the reader may know of a rule's version that this node does not.
+    boolean canFilter = map.change(read.change()) != null;
+    term().readers().search(caller, read, canFilter ? new Filter(wanted, positions()) : null);
+  }
+
+  private BatchPositions positions() {
     Program program = services.programs().latest(map);
     if (positions == null || !positions.isFor(program)) {
       positions = new BatchPositions(program);
     }
     positionsUsedNs = context.monotonicNs();
-    return new VerdictReaders.Filter(
-        new PositionRange(read.firstPosition(), read.lastPosition()), positions);
+    return positions;
   }
 
   private End bounds() {

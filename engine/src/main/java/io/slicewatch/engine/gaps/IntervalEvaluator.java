@@ -223,11 +223,13 @@ public final class IntervalEvaluator {
     return new Facts(World.join(left.variables, right.variables), fields);
   }
 
-  /** Exact if its inputs are. Otherwise any value, or an overflow if two trials both give one. */
+  /** Exact if its inputs are. Otherwise a range, which is any value if an input is unbounded. Only if two trials both overflow does it count as an overflow. */
   private @Nullable Value rounded(Expr.Round round, Facts facts) {
     List<Expr> inputs = Fraction.inputs(round);
     long[][] trials = new long[2][inputs.size()];
+    long[][] ends = new long[2][inputs.size()];
     boolean isExact = true;
+    boolean isBounded = true;
     for (int i = 0; i < inputs.size(); i++) {
       Value input = value(inputs.get(i), facts);
       if (input == null) {
@@ -236,12 +238,21 @@ public final class IntervalEvaluator {
       long distinct = (long) Math.pow(3, inputs.indexOf(inputs.get(i)));
       trials[0][i] = Math.clamp(distinct, input.low(), input.high());
       trials[1][i] = Math.clamp(-7 * distinct, input.low(), input.high());
+      ends[0][i] = input.low();
+      ends[1][i] = input.high();
       isExact &= input.isExact();
+      Value any = Value.any(inputs.get(i).type());
+      isBounded &= input.low() > any.low() && input.high() < any.high();
     }
     OptionalLong result = Fraction.round(round, trials[0]);
     mayOverflow |= result.isEmpty() && Fraction.round(round, trials[1]).isEmpty();
     Value exact = result.isPresent() ? Value.of(result.getAsLong()) : null;
-    return isExact ? exact : Value.any(round.type());
+    if (isExact || !isBounded) {
+      return isExact ? exact : Value.any(round.type());
+    }
+    return Fraction.range(round, ends[0], ends[1])
+        .map(results -> Value.between(results.getMin(), results.getMax()))
+        .orElse(Value.any(round.type()));
   }
 
   private @Nullable Value size(Expr.Abs abs, Facts facts) {

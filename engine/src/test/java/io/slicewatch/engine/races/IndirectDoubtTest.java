@@ -328,6 +328,23 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "round(w / q) > 100, violation",
+    "round(w / q) > 300, suspect",
+    "round(1000 / (w - 500)) < 2000, suspect",
+    "round(abs(w - 500) / 2) > 10, suspect"
+  })
+  void aRoundedQuotientOfWindowsIsKnownOverTheirRanges(String test, String kind) {
+    emit(100, 0, "x", "a", 400);
+    emit(1001, 50, "y", "b");
+    emit(1002, 50, "z", "a", 200);
+
+    String windows = "window w = sum(a.n) in any 1h window q = count(a) in any 1h ";
+    assertThat(failures(rule(windows + "state s { on b if " + test + " fail \"x\" }")))
+        .containsExactly(kind + " 1001");
+  }
+
+  @ParameterizedTest
   @CsvSource({"1000000, violation", "9000000000000000000, suspect"})
   void doubtAboutAMatchOutlastsTheTimersOnlyIfATotalMayOverflow(long amount, String kind) {
     emit(1000, 50, "x", "a", amount);

@@ -6,10 +6,15 @@ import io.slicewatch.wire.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.PrimitiveIterator;
+import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -18,6 +23,8 @@ import java.util.stream.LongStream;
  */
 public final class Fraction {
   private static final Fraction UNDEFINED = new Fraction(BigDecimal.ZERO, BigDecimal.ZERO);
+
+  private static final int MOST_OPEN_INPUTS = 4;
 
   private final BigDecimal numerator;
 
@@ -73,6 +80,38 @@ public final class Fraction {
         units.bitLength() < Long.SIZE
             && (round.type() == FieldType.INT || Values.isDecimal(units.longValue()));
     return fits ? OptionalLong.of(units.longValue()) : OptionalLong.empty();
+  }
+
+  /**
+   * Returns the least and the greatest result, given each input's least and greatest value. Gives
+   * nothing if some values may overflow, or that is not known.
+   *
+   * <p>While no divisor changes its sign, the result moves only one way with each input. So it is
+   * enough to try the ends.
+   */
+  public static Optional<LongSummaryStatistics> range(Expr.Round round, long[] lows, long[] highs) {
+    int[] open = IntStream.range(0, lows.length).filter(i -> lows[i] != highs[i]).toArray();
+    List<Expr> parts = new ArrayList<>();
+    round.operand().forEach(parts::add);
+    if (open.length > MOST_OPEN_INPUTS || parts.stream().anyMatch(Expr.Abs.class::isInstance)) {
+      return Optional.empty();
+    }
+    LongSummaryStatistics results = new LongSummaryStatistics();
+    Set<List<Integer>> signsOfCorners = new HashSet<>();
+    for (int corner = 0; corner < 1 << open.length; corner++) {
+      long[] inputs = lows.clone();
+      for (int i = 0; i < open.length; i++) {
+        inputs[open[i]] = ((corner >> i & 1) == 0 ? lows : highs)[open[i]];
+      }
+      List<Integer> signs = new ArrayList<>();
+      OptionalLong result = round(round, inputs, signs::add);
+      signsOfCorners.add(signs);
+      if (result.isEmpty() || signsOfCorners.size() > 1) {
+        return Optional.empty();
+      }
+      results.accept(result.getAsLong());
+    }
+    return Optional.of(results);
   }
 
   private static Fraction of(Expr expr, PrimitiveIterator.OfLong inputs, IntConsumer signs) {

@@ -17,6 +17,7 @@ import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -126,6 +127,32 @@ class WithdrawalsTest {
         .hasSize(keys.size());
     assertThat(sentByCopy).hasSize(4);
     assertThat(sentByCopy.values()).allMatch(batches -> batches.size() < keys.size() * 3 / 4);
+  }
+
+  @Test
+  void norThoseOfOtherRulesOrFromBeforeTheLateEvent() {
+    Application bills = connect("bill", "remind");
+    bills.emit("bill", Map.of("bill", "b"));
+    reopenUnheard();
+    bills.emit("remind", Map.of("bill", "b"));
+    run(2);
+    Set<Verdict> sent = new HashSet<>();
+    world
+        .network()
+        .addObserver((_, to, message) -> {
+          if (to.kind() == Address.Kind.SHARD && message instanceof VerdictMessage.Page page) {
+            page.batches().forEach(batch -> sent.addAll(SimulatedSubscriber.decode(batch)));
+          }
+        });
+
+    world.network().healAll();
+    run(10);
+
+    List<Verdict> violations = subscriber.violations();
+    assertThat(violations).hasSize(4);
+    assertOnlyWithdrawn(violations.get(2));
+    assertThat(sent).doesNotContain(violations.getFirst(), violations.getLast());
+    assertThat(sent).contains(violations.get(2));
   }
 
   @Test
