@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param acknowledgement null unless that is its kind
  * @param sequence for a violation or a resolution that an event causes in a rule which resolves,
  *     that event's number at its source. Otherwise {@link #NO_SEQUENCE}
+ * @param lateNs for a violation, how long after {@code timeNs} it may truly have happened, or
+ *     {@link #NO_BOUND} if that is not known. Only withdrawals read it
  */
 public record Verdict(
     VerdictId id,
@@ -37,8 +39,10 @@ public record Verdict(
     @Nullable VerdictId withdraws,
     long lostEvents,
     @Nullable Acknowledgement acknowledgement,
-    long sequence) {
+    long sequence,
+    long lateNs) {
   public static final long NO_SEQUENCE = -1;
+  public static final long NO_BOUND = -1;
 
   /** Makes one that is no acknowledgement. */
   public Verdict(
@@ -70,7 +74,8 @@ public record Verdict(
         withdraws,
         lostEvents,
         null,
-        NO_SEQUENCE);
+        NO_SEQUENCE,
+        NO_BOUND);
   }
 
   /** Makes a verdict that is no suspect, withdrawal or report of mass loss. */
@@ -175,11 +180,26 @@ public record Verdict(
         withdraws,
         lostEvents,
         acknowledgement,
-        sequence);
+        sequence,
+        lateNs);
   }
 
   public Verdict withSequence(long number) {
-    return number == sequence
+    return with(number, lateNs);
+  }
+
+  /** Widens the bound, if this has one, so that it reaches a time. */
+  public Verdict perhapsAsLateAs(long latestNs) {
+    return happenedBefore(latestNs) ? with(sequence, latestNs - timeNs) : this;
+  }
+
+  /** Whether its bound proves that it truly happened before a time. */
+  public boolean happenedBefore(long otherNs) {
+    return lateNs != NO_BOUND && Times.plus(timeNs, lateNs) < otherNs;
+  }
+
+  private Verdict with(long number, long boundNs) {
+    return number == sequence && boundNs == lateNs
         ? this
         : new Verdict(
             id,
@@ -196,7 +216,8 @@ public record Verdict(
             withdraws,
             lostEvents,
             acknowledgement,
-            number);
+            number,
+            boundNs);
   }
 
   public boolean isViolation() {
@@ -231,13 +252,14 @@ public record Verdict(
         withdraws,
         lostEvents,
         acknowledgement,
-        sequence);
+        sequence,
+        lateNs);
   }
 
   /** The same violation, told in other words. */
   public Verdict reworded(String newMessage, List<Evidence> steps, String why) {
     return new Verdict(id, kind, rule, binding, timeNs, decidedNs, newMessage, steps, why, gaps)
-        .withSequence(sequence);
+        .with(sequence, lateNs);
   }
 
   /** An inconclusive verdict about the same step. */

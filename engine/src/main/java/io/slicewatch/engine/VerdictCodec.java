@@ -6,7 +6,8 @@ import java.util.Map;
 
 /**
  * The binary form of a verdict. It starts with a version. Whatever carries it adds the checksum and
- * the length. A {@link Verdict#sequence} comes last, where releases before 0.5.0 do not read.
+ * the length. A {@link Verdict#lateNs} and a {@link Verdict#sequence} come last, where releases
+ * before 0.5.0 do not read.
  */
 public final class VerdictCodec {
   private static final int VERSION = 2;
@@ -23,6 +24,9 @@ public final class VerdictCodec {
   // These occur only in batches of endings, which no release before 0.4.0 reads.
   private static final int RESOLUTION = 32;
   private static final int ACKNOWLEDGEMENT = 64;
+
+  /** Releases before 0.5.0 ignore it. */
+  private static final int HAS_BOUND = 128;
   private static final int EVENT = 0;
   private static final int DEADLINE = 1;
   private static final int HAS_VARIABLES = 2;
@@ -43,7 +47,8 @@ public final class VerdictCodec {
             | (verdict.suspect() ? SUSPECT : 0)
             | (rule.oldText() ? OLD_TEXT : 0)
             | (withdraws != null ? WITHDRAWS : 0)
-            | (verdict.lostEvents() > 0 ? MASS_LOSS : 0));
+            | (verdict.lostEvents() > 0 ? MASS_LOSS : 0)
+            | (verdict.lateNs() != Verdict.NO_BOUND ? HAS_BOUND : 0));
     out.writeString(rule.name());
     out.writeLong(rule.version());
     out.writeString(rule.owner());
@@ -77,6 +82,9 @@ public final class VerdictCodec {
       out.writeLong(given.atNs());
       out.writeString(given.by());
       out.writeString(given.note());
+    }
+    if (verdict.lateNs() != Verdict.NO_BOUND) {
+      out.writeVarint(verdict.lateNs());
     }
     if (verdict.sequence() != Verdict.NO_SEQUENCE) {
       out.writeVarint(verdict.sequence());
@@ -147,6 +155,9 @@ public final class VerdictCodec {
     VerdictId withdraws =
         (flags & WITHDRAWS) == 0 ? null : new VerdictId(in.readLong(), in.readLong());
     long lostEvents = (flags & MASS_LOSS) == 0 ? 0 : in.readVarint();
+    Verdict.Acknowledgement given =
+        kind == Verdict.Kind.ACKNOWLEDGEMENT ? readAcknowledgement(in) : null;
+    long lateNs = (flags & HAS_BOUND) == 0 ? Verdict.NO_BOUND : in.readVarint();
     return new Verdict(
         id,
         kind,
@@ -161,8 +172,9 @@ public final class VerdictCodec {
         (flags & SUSPECT) != 0,
         withdraws,
         lostEvents,
-        kind == Verdict.Kind.ACKNOWLEDGEMENT ? readAcknowledgement(in) : null,
-        in.hasMore() ? in.readVarint() : Verdict.NO_SEQUENCE);
+        given,
+        in.hasMore() ? in.readVarint() : Verdict.NO_SEQUENCE,
+        lateNs);
   }
 
   private static void writeEvidence(ByteWriter out, Evidence entry, long verdictNs) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The verdicts of a storm tell one story about different keys. They differ in their ID and time,
  * which the caller keeps, and in their <em>blanks</em>. Those are, in order: the binding's keys;
  * for each piece of evidence, its variables, an event's source, field values and trace ID if it has
- * one, and then the time; then {@link Verdict#decidedNs}; and last {@link Verdict#sequence} if it
- * has one. A text is written as 0 if it is the model's, or as its length plus 1 and its UTF-8. A
+ * one, and then the time; then {@link Verdict#decidedNs}; and last {@link Verdict#sequence} and
+ * {@link Verdict#lateNs} if it has them. A text is written as 0 if it is the model's, or as its length plus 1 and its UTF-8. A
  * time is written as how far it is from where the model has it, counting from the verdict's own
  * time.
  */
@@ -50,6 +50,7 @@ public final class VerdictModel {
         || verdict.lostEvents() != model.lostEvents()
         || verdict.acknowledgement() != null
         || hasSequence(verdict) != hasSequence(model)
+        || hasBound(verdict) != hasBound(model)
         || !writeValues(verdict.binding(), model.binding(), out)) {
       return false;
     }
@@ -65,7 +66,14 @@ public final class VerdictModel {
     if (hasSequence(verdict)) {
       out.writeVarint(verdict.sequence());
     }
+    if (hasBound(verdict)) {
+      out.writeVarint(verdict.lateNs());
+    }
     return true;
+  }
+
+  private static boolean hasBound(Verdict verdict) {
+    return verdict.lateNs() != Verdict.NO_BOUND;
   }
 
   private static boolean hasSequence(Verdict verdict) {
@@ -97,7 +105,8 @@ public final class VerdictModel {
         model.withdraws(),
         model.lostEvents(),
         null,
-        hasSequence(model) ? blanks.readVarint() : Verdict.NO_SEQUENCE);
+        hasSequence(model) ? blanks.readVarint() : Verdict.NO_SEQUENCE,
+        hasBound(model) ? blanks.readVarint() : Verdict.NO_BOUND);
   }
 
   /** Returns the model's JSON, ready to be filled in. */

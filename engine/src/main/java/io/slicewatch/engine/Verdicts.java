@@ -155,7 +155,8 @@ public final class Verdicts {
         null,
         0,
         new Verdict.Acknowledgement(violation.id(), atNs, by, note),
-        Verdict.NO_SEQUENCE);
+        Verdict.NO_SEQUENCE,
+        Verdict.NO_BOUND);
   }
 
   /** Returns the ID of a verdict that an event causes. */

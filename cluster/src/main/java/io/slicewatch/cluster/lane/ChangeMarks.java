@@ -17,7 +17,6 @@ import io.slicewatch.rules.program.Renames;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,9 +105,10 @@ final class ChangeMarks {
       return;
     }
     long beforeNs = change.effectiveNs() - 1;
-    Map<String, Long> used = new TreeMap<>(committed.firstUseNs());
-    used.values().removeIf(firstNs -> firstNs > beforeNs);
-    if (map.settings().values().containsKey(Settings.RESTORED_FROM)) {
+    // Where every type has a past anyway, this tells only whose past need not last any longer.
+    boolean onlyEvents = PastTypes.lastUntilFirstEvents(map, change);
+    Map<String, Long> used = committed.firstUses().until(beforeNs, onlyEvents);
+    if (!onlyEvents && map.settings().values().containsKey(Settings.RESTORED_FROM)) {
       // The cluster before this one may have accepted events of any type.
       used.put(PastTypes.ANY, 0L);
     }

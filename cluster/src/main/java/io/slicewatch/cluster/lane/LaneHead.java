@@ -49,7 +49,9 @@ record LaneHead(
     @Nullable List<Note.SenderDelay> senderDelays,
     @JsonInclude(Include.NON_EMPTY) @Nullable List<Note.RefusedLines> recentRefusals,
     byte @Nullable [] compactSources,
-    @JsonInclude(Include.NON_DEFAULT) long shardsAtNs) {
+    @JsonInclude(Include.NON_DEFAULT) long shardsAtNs,
+    @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, Long> firstEventNs,
+    @JsonInclude(Include.NON_EMPTY) @Nullable List<Note.Backlog> backlogs) {
   /** The order of the components of {@link StoredSource}, and of its enums, is stored. */
   record SourceList(List<StoredSource> sources) {}
 

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -44,7 +45,8 @@ final class LaneState implements RecordSink {
   private final Map<Integer, Source> byRef = new LinkedHashMap<>();
   private final Map<Identity, Source> byIdentity = new HashMap<>();
   private final Map<List<EventSchema>, DeclaredTypes> declarations = new LinkedHashMap<>();
-  private final Map<String, Long> firstUseNs = new TreeMap<>();
+  private final FirstUses firstUses = new FirstUses();
+  private final SequencedMap<Long, Note.Backlog> backlogs = new LinkedHashMap<>();
   private final Map<String, Long> postedNs = new TreeMap<>();
 
   /** In front of {@link #byRef}, whose nodes and boxed keys miss the cache on every frame. */
@@ -250,7 +252,16 @@ final class LaneState implements RecordSink {
   }
 
   Map<String, Long> firstUseNs() {
-    return firstUseNs;
+    return firstUses.byType();
+  }
+
+  FirstUses firstUses() {
+    return firstUses;
+  }
+
+  /** By incarnation. */
+  Map<Long, Note.Backlog> backlogs() {
+    return backlogs;
   }
 
   /** By type, about when an event was last posted without a time. */
@@ -446,7 +457,14 @@ final class LaneState implements RecordSink {
       case Note.Voters newer -> voters = newer;
       case Note.Unsettled newer -> unsettled = newer;
       case Note.Lost lost -> accepted -= lost.records();
-      case Note.TypeUsed used -> firstUseNs.merge(used.type(), used.firstNs(), Math::min);
+      case Note.TypeUsed used -> firstUses.byType().merge(used.type(), used.firstNs(), Math::min);
+      case Note.FirstEvent first -> firstUses.eventsByType().put(first.type(), first.firstNs());
+      case Note.Backlog backlog -> {
+        backlogs.putLast(backlog.incarnation(), backlog);
+        if (backlogs.size() > Note.Backlog.MOST) {
+          backlogs.pollFirstEntry();
+        }
+      }
     }
   }
 
@@ -515,7 +533,7 @@ final class LaneState implements RecordSink {
         accepted,
         greatestNs,
         frontier,
-        firstUseNs,
+        firstUses.byType(),
         postedNs,
         List.copyOf(declarations.keySet()),
         isCompact ? List.of() : stored,
@@ -536,7 +554,9 @@ final class LaneState implements RecordSink {
         List.copyOf(senderDelays.values()),
         recentRefusals.stored(),
         isCompact ? CompactForm.encode(new LaneHead.SourceList(stored)) : null,
-        shardsAtNs);
+        shardsAtNs,
+        firstUses.eventsByType(),
+        List.copyOf(backlogs.values()));
   }
 
   private static LaneState of(LaneHead head) {
@@ -545,7 +565,11 @@ final class LaneState implements RecordSink {
     state.accepted = head.accepted();
     state.greatestNs = head.greatestNs();
     state.frontier = head.frontier();
-    state.firstUseNs.putAll(head.firstUseNs());
+    state.firstUses.byType().putAll(head.firstUseNs());
+    state.firstUses.eventsByType().putAll(Objects.requireNonNullElse(head.firstEventNs(), Map.of()));
+    if (head.backlogs() != null) {
+      head.backlogs().forEach(state::note);
+    }
     state.postedNs.putAll(Objects.requireNonNullElse(head.postedNs(), Map.of()));
     state.leases.putAll(Objects.requireNonNullElse(head.leases(), Map.of()));
     state.trouble = Objects.requireNonNullElse(head.trouble(), state.trouble);

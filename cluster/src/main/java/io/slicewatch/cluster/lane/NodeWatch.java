@@ -136,7 +136,7 @@ final class NodeWatch {
   }
 
   void heard(ClusterMap map, int node, PostDesk.Report report) {
-    trouble.lastPostWas(report.lastPostNs());
+    trouble.lastPostsWere(LastPosts.told(report.lastPosts(), report.lastPostNs()));
     Watched before = watched.get(node);
     boolean isKnown = before != null && before.bootId == report.bootId();
     Watched process =

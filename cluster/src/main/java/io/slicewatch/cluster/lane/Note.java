@@ -48,7 +48,9 @@ sealed interface Note {
           RefusedLines.class,
           Widened.class,
           NodeEnded.class,
-          ShardsAt.class);
+          ShardsAt.class,
+          FirstEvent.class,
+          Backlog.class);
 
   /**
    * A source's first contact.
@@ -77,8 +79,17 @@ sealed interface Note {
    */
   record Standing(int ref, Phase phase, long gapId, long sinceNs) implements Note {}
 
-  /** The earliest time so far of an event of this type. */
+  /** The earliest time so far of an event of this type, or of a gap that may hold one. */
   record TypeUsed(String type, long firstNs) implements Note {}
+
+  /** The same without gaps, where that may differ. It is the greatest long if none. Level 4. */
+  record FirstEvent(String type, long firstNs) implements Note {}
+
+  /** A numbered client's posts until {@code untilNs} may have waited since then. Level 4. */
+  record Backlog(long incarnation, long sinceNs, long untilNs) implements Note {
+    /** The lane keeps the newest so many. */
+    static final int MOST = 1024;
+  }
 
   /** How many of the records in the block before this are of lost events. */
   record Lost(int records) implements Note {}

@@ -7,7 +7,6 @@ import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.rules.program.RuleVersion;
-import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -50,7 +49,7 @@ final class OvertakingCheck {
   /** Tells whether a post may have done so. For one that was waited for, it tells at once. */
   void ask(Post post, ClusterMap map, Consumer<Boolean> answer) {
     Post.Arrival arrival = post.arrival();
-    List<String> posted = post.schemas().stream().map(EventSchema::name).toList();
+    List<String> posted = post.typeNames();
     long judgedNs = draft.state().frontier().ofAny(posted);
     if (arrival == null || arrival.earliestNs() - arrival.errorNs() > judgedNs) {
       answer.accept(false);

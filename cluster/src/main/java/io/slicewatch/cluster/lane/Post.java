@@ -396,6 +396,10 @@ public record Post(
     return false;
   }
 
+  List<String> typeNames() {
+    return schemas.stream().map(EventSchema::name).toList();
+  }
+
   int records() {
     return parts.stream().mapToInt(Part::records).sum();
   }

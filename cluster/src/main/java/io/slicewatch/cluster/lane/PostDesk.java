@@ -140,6 +140,7 @@ public final class PostDesk implements Actor {
    * @param hasLease whether it has lately had a post without times
    * @param keptOut what this lane has yet to say is {@link Logged}
    * @param lastPostNs when its last post without times had come, or 0
+   * @param lastPosts the same by type. Releases before 0.5.0 neither give nor read it
    */
   public record Report(
       long bootId,
@@ -147,7 +148,8 @@ public final class PostDesk implements Actor {
       long errorNs,
       boolean hasLease,
       @Nullable KeptOut keptOut,
-      long lastPostNs)
+      long lastPostNs,
+      @Nullable LastPosts lastPosts)
       implements LaneMessage {}
 
   /** A lane has committed its gap for these posts. */
@@ -249,7 +251,7 @@ public final class PostDesk implements Actor {
   private ClusterMap map;
   private long nextId;
   private long leaseEndNs;
-  private long lastPostNs;
+  private LastPosts lastPosts = LastPosts.NONE;
   private long receivedNs;
   private @Nullable Swept swept;
 
@@ -363,7 +365,7 @@ public final class PostDesk implements Actor {
     boolean timedByArrival = first.ownTimes() == null && !submit.onArrival();
     if (timedByArrival) {
       reach.start();
-      lastPostNs = Math.max(lastPostNs, arrival.latestNs());
+      lastPosts = lastPosts.and(LastPosts.of(submit.post().typeNames(), arrival.latestNs()));
     }
     if (timedByArrival && before == null && reach.hasLost(lane)) {
       unlogged.add(new KeptOut(arrival.earliestNs() - arrival.errorNs(), clock.nowNs()));
@@ -598,6 +600,7 @@ public final class PostDesk implements Actor {
         errorNs,
         hasLease() && isWatcher,
         unlogged.of(lane),
-        lastPostNs);
+        lastPosts.latestNs(),
+        lastPosts);
   }
 }

@@ -80,7 +80,7 @@ final class PostIntake {
    * @param mayBeLate what {@link OvertakingCheck} says of it
    */
   LaneMessage take(Post sent, Poster poster, boolean refused, boolean mayBeLate, long admittedNs) {
-    if (refused && sent.size() == 0) {
+    if (refused && sent.size() == 0 && !poster.waitedLong()) {
       return new Post.Noted();
     }
     long nowNs = clock.nowNs();
@@ -93,6 +93,10 @@ final class PostIntake {
     }
     Post post = sent.with(sent.parts().stream().map(this::identify).toList(), sent.arrival());
     Source client = sources.recallClient(post, poster);
+    if (refused && post.size() == 0) {
+      noteRefusedWait(post, poster, client);
+      return new Post.Noted();
+    }
     LaneMessage answer = refused ? new Post.Noted() : objectionTo(post, nowNs, horizonNs);
     if (answer == null) {
       return accept(post, poster, mayBeLate, nowNs);
@@ -115,7 +119,7 @@ final class PostIntake {
       noteRefusedWait(post, poster, client);
       refusedPosts.add(poster.backdate(post), skipping, nowNs);
       if (post.arrival() != null) {
-        trouble.postArrived(post.arrival().latestNs());
+        trouble.postArrived(post, post.arrival().latestNs());
       }
       return answer;
     }
@@ -131,10 +135,29 @@ final class PostIntake {
   /** A numbered client's other events may be queued behind a post, even one that is refused. */
   private void noteRefusedWait(Post post, Poster poster, @Nullable Source client) {
     Post.Arrival arrival = post.arrival();
-    if (client != null && arrival != null && poster.waitedLong()) {
-      long sinceNs = arrival.earliestNs() - arrival.errorNs() - poster.waitedNs();
-      trouble.clientWasHeld(typesOfClient(post, client), sinceNs, sinceNs, clock.nowNs());
+    if (arrival != null && isNumbered(post)) {
+      noteWait(post, poster, client, arrival.earliestNs() - arrival.errorNs() - poster.waitedNs());
     }
+  }
+
+  /** Makes a gap of a long wait that a post states, or that an earlier one of its client did. */
+  private void noteWait(Post post, Poster poster, @Nullable Source client, long sinceNs) {
+    long incarnation = post.parts().getFirst().incarnation();
+    if (isNumbered(post)) {
+      List<String> known = client == null ? List.of() : client.declarations.names;
+      trouble.clientAdds(
+          incarnation, post.typeNames().stream().filter(type -> !known.contains(type)).toList());
+    }
+    if (poster.waitedLong()) {
+      trouble.clientWasHeld(typesOfClient(post, client), sinceNs, sinceNs, clock.nowNs());
+      if (isNumbered(post)) {
+        trouble.clientHasBacklog(incarnation, sinceNs);
+      }
+    }
+  }
+
+  private static boolean isNumbered(Post post) {
+    return post.parts().getFirst().numbering() == Post.Numbering.CLIENT;
   }
 
   /**
@@ -425,9 +448,7 @@ final class PostIntake {
     long earliestNs = Math.clamp(openNs, arrivedNs, arrival.earliestNs());
     long heldSinceNs =
         Math.min(refusedFromNs, poster.waitedNs() > 0 ? arrivedNs - poster.waitedNs() : earliestNs);
-    if (poster.waitedLong()) {
-      trouble.clientWasHeld(typesOfClient(post, known), heldSinceNs, heldSinceNs, nowNs);
-    }
+    noteWait(post, poster, known, heldSinceNs);
     if (post.arrival() == null || types.isEmpty()) {
       return new PostStamps(post, firstNs, earliestNs, arrival.latestNs(), mayBeLate, nowNs);
     }
@@ -438,7 +459,7 @@ final class PostIntake {
         || firstNs - earliestNs > Protocol.MAX_ERROR_NS) {
       trouble.keptOut(new KeptOut(earliestNs, nowNs));
     }
-    trouble.postArrived(arrival.latestNs());
+    trouble.postArrived(post, arrival.latestNs());
     if (heldSinceNs < earliestNs && !poster.waitedLong()) {
       // A stamp early in the post's arrival leaves its bound the most room for the client's wait.
       long fitsNs = heldSinceNs + Protocol.MAX_ERROR_NS - post.size();
@@ -464,9 +485,7 @@ final class PostIntake {
    */
   private static Set<String> typesOfClient(Post post, @Nullable Source client) {
     Set<String> types = new TreeSet<>(client == null ? List.of() : client.declarations.names);
-    post.schemas().stream()
-        .filter(schema -> !schema.fields().isEmpty())
-        .forEach(schema -> types.add(schema.name()));
+    types.addAll(post.typeNames());
     return types;
   }
 

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Logs a gap when a fault may have kept posts out of the cluster, as when a node turned them away,
@@ -24,7 +25,9 @@ import java.util.TreeMap;
  * moved, so lasting trouble is logged as a series of closed gaps that join.
  *
  * <p>Trouble that no post is known to have met is only suspected. It becomes a gap if a post
- * arrives between its start and the end of the time for retries, and otherwise leaves no trace.
+ * arrives between its start and the end of the time for retries, and otherwise leaves no trace. Once
+ * its time has been judged, a gap would withdraw violations, and so is only for the types that are
+ * then posted.
  */
 final class PostTrouble {
   // Clients back off, so they retry within about as long again as the trouble has lasted. After a
@@ -48,7 +51,7 @@ final class PostTrouble {
   /** The newest gaps of single clients, so that one which is always late logs one a second. */
   private final Deque<Note.PostGap> clientGaps = new ArrayDeque<>();
 
-  private long lastPostNs;
+  private LastPosts lastPosts = LastPosts.NONE;
   private long nextPostDueNs;
 
   PostTrouble(ClusterClock clock, EntryDraft draft, SourceGaps gaps, PostedTypes types) {
@@ -62,7 +65,7 @@ final class PostTrouble {
   void keptOut(KeptOut posts) {
     long untilNs = posts.untilNs() + retryNs(posts.fromNs(), posts.untilNs());
     // Slow answers matter only if a client had more to send.
-    boolean isGap = !posts.wereOnlySlow() || lastPostNs > posts.fromNs() + Protocol.MAX_ERROR_NS;
+    boolean isGap = !posts.wereOnlySlow() || lastPosts.latestNs() > posts.fromNs() + Protocol.MAX_ERROR_NS;
     if (untilNs >= clock.nowNs()) {
       extend(posts.fromNs(), untilNs, isGap);
     }
@@ -81,7 +84,42 @@ final class PostTrouble {
    *     beganNs}
    */
   void clientWasHeld(Collection<String> held, long beganNs, long fromNs, long untilNs) {
-    long neededNs = untilNs + Math.clamp(untilNs - beganNs, SHORTEST_RETRY_NS, LONGEST_RETRY_NS);
+    logGapOf(held, fromNs, backlogEndNs(beganNs, untilNs));
+  }
+
+  /**
+   * A numbered client has stated a long wait. Its backlog may have types that it has never sent, so
+   * the lane remembers that for {@link #clientAdds}.
+   */
+  void clientHasBacklog(long incarnation, long sinceNs) {
+    long untilNs = backlogEndNs(sinceNs, clock.nowNs());
+    Note.Backlog known = backlogOf(incarnation);
+    if (known == null || sinceNs < known.sinceNs() || untilNs > known.untilNs()) {
+      long firstNs = known == null ? sinceNs : Math.min(sinceNs, known.sinceNs());
+      long lastNs = known == null ? untilNs : Math.max(untilNs, known.untilNs());
+      draft.note(new Note.Backlog(incarnation, firstNs, lastNs + STEP_NS));
+    }
+  }
+
+  /** A numbered client sends these types for the first time. */
+  void clientAdds(long incarnation, Collection<String> added) {
+    Note.Backlog backlog = backlogOf(incarnation);
+    if (backlog != null) {
+      logGapOf(added, backlog.sinceNs(), backlog.untilNs() - STEP_NS);
+    }
+  }
+
+  private Note.@Nullable Backlog backlogOf(long incarnation) {
+    Note.Backlog last = draft.state().backlogs().get(incarnation);
+    return last != null && clock.nowNs() <= last.untilNs() ? last : null;
+  }
+
+  private static long backlogEndNs(long beganNs, long nowNs) {
+    return nowNs + Math.clamp(nowNs - beganNs, SHORTEST_RETRY_NS, LONGEST_RETRY_NS);
+  }
+
+  /** Logs a gap for some types, unless there is one as far as {@code neededNs}. */
+  private void logGapOf(Collection<String> held, long fromNs, long neededNs) {
     clientGaps.removeIf(gap -> gap.untilNs() < clock.nowNs());
     List<String> names = List.copyOf(held);
     if (names.isEmpty()
@@ -122,24 +160,35 @@ final class PostTrouble {
   }
 
   /** A post had come by this time, which may be a retry whether or not it is accepted. */
-  void postArrived(long arrivalNs) {
-    lastPostNs = Math.max(lastPostNs, arrivalNs);
-    if (lasts()) {
-      extend(trouble().sinceNs(), 0, true);
+  void postArrived(Post post, long arrivalNs) {
+    LastPosts posts = LastPosts.of(post.typeNames(), arrivalNs);
+    lastPosts = lastPosts.and(posts);
+    mayBeRetries(posts);
+  }
+
+  /** Every promise and every watermark tells of the last posts, however long ago they came. */
+  void lastPostsWere(LastPosts posts) {
+    mayBeRetries(posts.newTo(lastPosts, trouble().sinceNs()));
+    lastPosts = lastPosts.and(posts);
+  }
+
+  private void mayBeRetries(LastPosts posts) {
+    if (!lasts() || posts.latestNs() == 0) {
+      return;
+    }
+    long sinceNs = trouble().sinceNs();
+    if (trouble().isGap() || types.frontierNs() < sinceNs || posts.othersNs() > 0) {
+      extend(sinceNs, 0, true);
       logGap();
+      return;
+    }
+    for (String type : posts.nsByType().keySet()) {
+      logGapOf(List.of(type), sinceNs - types.delayNs(type), trouble().untilNs() - STEP_NS);
     }
   }
 
-  /** Every promise and every watermark tells of the last post, however long ago that came. */
-  void lastPostWas(long arrivalNs) {
-    if (arrivalNs > lastPostNs && arrivalNs >= trouble().sinceNs()) {
-      postArrived(arrivalNs);
-    }
-    lastPostNs = Math.max(lastPostNs, arrivalNs);
-  }
-
-  long lastPostNs() {
-    return lastPostNs;
+  LastPosts lastPosts() {
+    return lastPosts;
   }
 
   /**
@@ -206,8 +255,9 @@ final class PostTrouble {
 
   private void suspect(long sinceNs, long retryNs, boolean isGap) {
     // Trouble is noticed only after it has begun, so a retry may have come first.
-    extend(sinceNs, clock.nowNs() + retryNs, isGap || lastPostNs >= sinceNs);
-    if (lastPostNs >= sinceNs) {
+    boolean hasMetPost = lastPosts.latestNs() >= sinceNs;
+    extend(sinceNs, clock.nowNs() + retryNs, isGap || hasMetPost);
+    if (hasMetPost) {
       logGap();
     }
   }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a lane's frontier of the {@link PostedTypes} behind the posts that nodes have yet to pass
@@ -48,8 +49,13 @@ public final class PostWatermark {
    *
    * @param lastPostNs when the last post without times had come, for any lane, or 0. A lane that
    *     only suspects trouble needs this to log its gap before it passes the watermark on
+   * @param lastPosts the same by type. Releases before 0.5.0 neither give nor read it
    */
-  public record Reached(long watermarkNs, long errorNs, long lastPostNs) implements LaneMessage {}
+  public record Reached(long watermarkNs, long errorNs, long lastPostNs, @Nullable LastPosts lastPosts) implements LaneMessage {
+    static Reached at(long watermarkNs) {
+      return new Reached(watermarkNs, 0, 0, null);
+    }
+  }
 
   private final Context context;
   private final ClusterClock clock;
@@ -84,7 +90,7 @@ public final class PostWatermark {
     this.lane = lane;
     nodes = new NodeWatch(context, clock, draft, trouble, types.frontierNs());
     inheritsPosts = !types.all().isEmpty();
-    followed = new Reached(types.frontierNs(), 0, 0);
+    followed = Reached.at(types.frontierNs());
     followedAtNs = clock.nowNs();
   }
 
@@ -107,7 +113,7 @@ public final class PostWatermark {
     long nowNs = clock.nowNs();
     if (types.all().isEmpty() && !nodes.hasLeases()) {
       nodes.stop();
-      follow(new Reached(nowNs - SLACK_NS, 0, 0));
+      follow(Reached.at(nowNs - SLACK_NS));
       return;
     } else if (Math.abs(nowNs - askedNs) < ASK_EVERY_NS) {
       return;
@@ -116,7 +122,7 @@ public final class PostWatermark {
     if (watchesNodes()) {
       // A new primary cannot know what the nodes had told the one before it.
       nodes.ask(map, inheritsPosts ? types.frontierNs() : nowNs - SLACK_NS);
-      follow(new Reached(nodes.promiseNs(), 0, 0));
+      follow(Reached.at(nodes.promiseNs()));
     } else {
       nodes.stop();
       Map<String, Long> postedNs = new TreeMap<>(draft.state().postedNs());
@@ -135,11 +141,12 @@ public final class PostWatermark {
   void answer(Address follower, Ask question) {
     question.postedNs.forEach(types::add);
     long watermarkNs = inheritsPosts ? types.frontierNs() : nodes.promiseNs();
-    context.send(follower, new Reached(watermarkNs, greatestErrorNs(), trouble.lastPostNs()));
+    LastPosts posts = trouble.lastPosts();
+    context.send(follower, new Reached(watermarkNs, greatestErrorNs(), posts.latestNs(), posts));
   }
 
   void follow(Reached newer) {
-    trouble.lastPostWas(newer.lastPostNs);
+    trouble.lastPostsWere(LastPosts.told(newer.lastPosts, newer.lastPostNs));
     followed = newer;
     followedAtNs = clock.nowNs();
   }

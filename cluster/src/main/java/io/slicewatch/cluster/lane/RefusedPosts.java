@@ -113,8 +113,7 @@ final class RefusedPosts {
     if (known != null && known.hasOpenGap()) {
       return known.sinceNs - 1;
     }
-    List<String> types = post.schemas().stream().map(EventSchema::name).toList();
-    return Math.max(draft.state().frontier().ofAll(types), known == null ? 0 : known.promiseNs);
+    return Math.max(draft.state().frontier().ofAll(post.typeNames()), known == null ? 0 : known.promiseNs);
   }
 
   /** Until a bridge has had a post accepted, the paused one that it succeeds stands for it. */
@@ -230,7 +229,7 @@ final class RefusedPosts {
     String source = post.first.source().isEmpty() ? PostIntake.HOST : post.first.source();
     long count = post.events.values().stream().mapToLong(Span::count).sum();
     if (count > Stretch.MOST_KEYED_DROPS) {
-      post.types().forEach(type -> intake.noteUse(type, post.fromNs));
+      intake.uses.gap(post.types(), post.fromNs);
       gaps.massLoss(
           gapOf(post.openGapId, source, List.copyOf(post.types()), post.fromNs),
           count,
@@ -270,7 +269,7 @@ final class RefusedPosts {
     for (Map.Entry<Event, Span> entry : events.entrySet()) {
       String type = entry.getKey().type();
       Span span = entry.getValue();
-      intake.noteUse(type, span.fromNs());
+      intake.uses.gap(List.of(type), span.fromNs());
       long openNs = draft.state().frontier().ofType(type) + 1;
       int schema = schemas.indexOf(span.schema());
       byte[] keys = requireNonNull(entry.getKey().keys()).array();
@@ -296,7 +295,7 @@ final class RefusedPosts {
   }
 
   private void stretch(Gap gap, long untilNs) {
-    gap.types().forEach(type -> intake.noteUse(type, gap.fromNs()));
+    intake.uses.gap(gap.types(), gap.fromNs());
     gaps.stretch(gap, untilNs);
   }
 }

@@ -2,11 +2,9 @@ package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.PastTypes;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -25,6 +23,7 @@ final class Rollback {
   private final NodeServices services;
   private final EntryDraft draft;
   private final SourceGaps gaps;
+  private final TypeUses uses;
   private final long termStartNs;
 
   /** The offset that the log must reach, or 0 if no shard is past its end. */
@@ -32,7 +31,8 @@ final class Rollback {
 
   private boolean awaitsShards;
 
-  Rollback(NodeServices services, EntryDraft draft, SourceGaps gaps) {
+  Rollback(NodeServices services, EntryDraft draft, SourceGaps gaps, TypeUses uses) {
+    this.uses = uses;
     this.services = services;
     this.draft = draft;
     this.gaps = gaps;
@@ -77,13 +77,7 @@ final class Rollback {
     awaitsShards = true;
     List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
     long untilNs = services.clock().nowNs() + Protocol.MAX_AHEAD_NS;
-    noteAnyTypeUsed(draft, types, termStartNs + 1);
+    uses.lostEntries(types, termStartNs + 1);
     gaps.stretch(Gap.SEVERAL_SOURCES, types, termStartNs + 1, untilNs, Gap.Reason.VANISHED);
-  }
-
-  /** Lost entries may have held any event, so a rule that is added later has a past too. */
-  static void noteAnyTypeUsed(EntryDraft draft, Collection<String> declared, long fromNs) {
-    declared.forEach(type -> draft.note(new Note.TypeUsed(type, fromNs)));
-    draft.note(new Note.TypeUsed(PastTypes.ANY, fromNs));
   }
 }

@@ -32,10 +32,10 @@ import org.jspecify.annotations.Nullable;
  * search serves all the news that came during the one before.
  */
 final class Withdrawals {
-  /** Starts a checkpoint's chunk of news, and no batch of verdicts. */
-  private static final byte FORMAT = 102;
+  /** This plus its format starts a checkpoint's chunk of news, and no batch of verdicts. */
+  private static final int MARK = 100;
 
-  private static final byte FIRST_FORMAT = 101;
+  private static final int NEWEST_FORMAT = 3;
 
   /** With this much news waiting, the copy takes no more input. */
   private static final int MAX_NEWS = 20_000;
@@ -159,20 +159,21 @@ final class Withdrawals {
   /** Returns the chunks that a checkpoint must hold: one, or none if no news waits. */
   List<byte[]> unfinished() {
     ByteWriter out = new ByteWriter(64);
-    out.writeByte(FORMAT);
-    waiting.forEach(news -> news.write(out));
+    int format = site.map().level() >= Release.FOURTH_LEVEL ? NEWEST_FORMAT : 2;
+    out.writeByte(MARK + format);
+    waiting.forEach(news -> news.write(out, format));
     return waiting.isEmpty() ? List.of() : List.of(out.toArray());
   }
 
   /** Takes over a chunk from {@link #unfinished}, or returns false if it is something else. */
   boolean restore(byte[] chunk) {
     ByteReader in = new ByteReader(chunk, 0, chunk.length);
-    int format = in.readByte();
-    if (format != FORMAT && format != FIRST_FORMAT) {
+    int format = in.readByte() - MARK;
+    if (format < 1 || format > NEWEST_FORMAT) {
       return false;
     }
     while (in.hasMore()) {
-      add(LateNews.read(in, format == FORMAT));
+      add(LateNews.read(in, format));
     }
     return true;
   }

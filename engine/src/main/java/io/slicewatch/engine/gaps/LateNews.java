@@ -13,7 +13,9 @@ import java.util.Map;
  *
  * @param rule the rule's name
  * @param keys what a late event binds, by parameter; empty if the keys are not known
- * @param stretch the events' types and times. Its place is where the rule learned of them
+ * @param stretch the events' types, and where they may lie among the stamps of others. Its place is
+ *     where the rule learned of them
+ * @param own the same, with the times at which they may truly have happened
  * @param fromNs no violation with an earlier time can have come after them
  * @param astrayNs from then on, a drop, a gap or a race may have made their instances other than
  *     evidence shows
@@ -23,6 +25,7 @@ public record LateNews(
     String rule,
     Map<String, String> keys,
     Stretch stretch,
+    Stretch own,
     long fromNs,
     long astrayNs,
     long errorNs) {
@@ -49,7 +52,8 @@ public record LateNews(
         stretch.lostEvents());
   }
 
-  public void write(ByteWriter out) {
+  /** Writes it as the format of this number has it, which is 2 or 3. */
+  public void write(ByteWriter out, int format) {
     out.writeString(rule);
     out.writeVarint(keys.size());
     keys.forEach((parameter, key) -> {
@@ -60,19 +64,23 @@ public record LateNews(
     out.writeLong(fromNs);
     out.writeLong(astrayNs);
     out.writeVarint(errorNs);
+    if (format >= 3) {
+      DoubtCodec.writeNotice(own, out);
+    }
   }
 
-  /** Reads what {@link #write} wrote, which at first ended with the stretch. */
-  public static LateNews read(ByteReader in, boolean hasTimes) {
+  /** Reads what {@link #write} wrote, which in format 1 ended with the stretch. */
+  public static LateNews read(ByteReader in, int format) {
     String rule = in.readString();
     Map<String, String> keys = new HashMap<>();
     for (int left = in.readCount(); left > 0; left--) {
       keys.put(in.readString(), in.readString());
     }
     Stretch stretch = DoubtCodec.readStretch(in);
-    return hasTimes
-        ? new LateNews(rule, keys, stretch, in.readLong(), in.readLong(), in.readVarint())
-        : new LateNews(
-            rule, keys, stretch, stretch.gap().fromNs(), Presumption.BEGINNING_NS, OTHERS_ERROR_NS);
+    long fromNs = format >= 2 ? in.readLong() : stretch.gap().fromNs();
+    long astrayNs = format >= 2 ? in.readLong() : Presumption.BEGINNING_NS;
+    long errorNs = format >= 2 ? in.readVarint() : OTHERS_ERROR_NS;
+    Stretch own = format >= 3 ? DoubtCodec.readStretch(in) : stretch;
+    return new LateNews(rule, keys, stretch, own, fromNs, astrayNs, errorNs);
   }
 }

@@ -115,8 +115,8 @@ final class LateNewsMaker {
   }
 
   /**
-   * Verdicts keep no error bounds, so the worst that this shard has met since, or that a timer can
-   * have had from its start, stands for those of their evidence. But a violation that is stamped
+   * Evidence keeps no error bounds, so the worst that this shard has met since, or that a timer can
+   * have had from its start, stands for those. But a violation that is stamped
    * before the news counts only if it may be later.
    *
    * @param span where the news may lie among the stamps of other events
@@ -140,7 +140,7 @@ final class LateNewsMaker {
         pastDoubts(rule).hasRacedSince(lateNs)
             ? Presumption.BEGINNING_NS
             : firstAstrayNs(rule, keys, lateNs, gaps);
-    listener.accept(new LateNews(rule.name(), keys.toMap(rule), wide, firstNs, astrayNs, errorNs));
+    listener.accept(new LateNews(rule.name(), keys.toMap(rule), wide, own, firstNs, astrayNs, errorNs));
   }
 
   private long worstErrorNs(RuleVersion rule, long lateNs) {

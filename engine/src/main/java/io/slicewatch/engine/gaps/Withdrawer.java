@@ -90,7 +90,7 @@ public final class Withdrawer {
           && news.stretch().untilNs() >= rule.fromNs()
           && (isPossible(AvertingSearch.of(rule, verdict, news, mayHaveFailedBefore))
               || indirect.couldSpare(rule, news.stretch(), verdict.timeNs()))) {
-        String why = Explanations.withdrawal(news.stretch());
+        String why = Explanations.withdrawal(news.own());
         Verdict withdrawal = Verdicts.withdrawal(verdict, why, List.of());
         String still = "withdrawn, but the rule may have been broken all the same: " + why;
         Verdict left = verdict.doubted(Verdicts.suspectId(withdrawal.id()), still, List.of(), true);
@@ -111,7 +111,8 @@ public final class Withdrawer {
         found.addAll(newsBySlice.getOrDefault(new Slice(rule, keys), List.of()));
       }
     }
-    found.removeIf(news -> news.fromNs() > verdict.timeNs());
+    found.removeIf(news ->
+        news.fromNs() > verdict.timeNs() || verdict.happenedBefore(news.own().gap().fromNs()));
     found.sort(Comparator.comparing(LateNews::stretch, GapNotice.ORDER));
     return found;
   }

@@ -100,7 +100,8 @@ final class Reporter {
     if (isOwned(table, keys, route)) {
       String message = Verdicts.resolvedBy(route);
       Outcome outcome = new Outcome(Verdict.Kind.RESOLUTION, line.target(), message, Map.of());
-      outlet.resolved(verdict(table, keys.toBinding(table.mask), row, route, timeNs, outcome));
+      Binding binding = keys.toBinding(table.mask);
+      outlet.resolved(verdict(table, binding, row, route, timeNs, timeNs, outcome));
     }
   }
 
@@ -133,8 +134,9 @@ final class Reporter {
       return;
     }
     Binding binding = keys.toBinding(table.mask);
-    watchedRules.hooks.mayBeLater(rule, timeNs, latestNs(rule, binding, row, route, timeNs));
-    Verdict verdict = verdict(table, binding, row, route, timeNs, outcome);
+    long latestNs = latestNs(rule, binding, row, route, timeNs);
+    watchedRules.hooks.mayBeLater(rule, timeNs, latestNs);
+    Verdict verdict = verdict(table, binding, row, route, timeNs, latestNs, outcome);
     if (watched) {
       watchedRules.tell(
           rule.index(),
@@ -150,7 +152,7 @@ final class Reporter {
   }
 
   private Verdict verdict(
-      Table table, Binding binding, Row row, @Nullable Route route, long timeNs, Outcome outcome) {
+      Table table, Binding binding, Row row, @Nullable Route route, long timeNs, long latestNs, Outcome outcome) {
     RuleVersion rule = table.run.rule;
     table.run.stepsInTurn += Interruptions.STEPS_PER_VERDICT;
     table.run.hasMetOverflow = outlet.isOverflowing();
@@ -174,11 +176,15 @@ final class Reporter {
             outcome.message(),
             List.copyOf(evidence),
             outcome.kind() == Verdict.Kind.INCONCLUSIVE ? OVERFLOW_REASON : "",
-            List.of())
-        .withSequence(
+            List.of(),
+            false,
+            null,
+            0,
+            null,
             route == null || outcome.kind() == Verdict.Kind.INCONCLUSIVE
                 ? Verdict.NO_SEQUENCE
-                : Verdicts.sequence(route, block, event));
+                : Verdicts.sequence(route, block, event),
+            outcome.kind() == Verdict.Kind.VIOLATION ? latestNs - timeNs : Verdict.NO_BOUND);
   }
 
   /** How late a failing step may truly have come, or an earlier event whose amount it met. */

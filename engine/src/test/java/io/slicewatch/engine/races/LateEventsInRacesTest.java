@@ -1,10 +1,10 @@
 package io.slicewatch.engine.races;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -190,7 +190,6 @@ class LateEventsInRacesTest extends StampedScenarios {
 
   /** Only the other key's timeout, which is stamped just before, may lie in the gap. */
   @Test
-  @KnownBug("N5602")
   void norOneBesideATimeoutWithAWideBound() {
     emit(990, 500, "slow", "order", Map.of("k", "k2"));
     emit(1000, 1, "shop", "order");
@@ -199,6 +198,20 @@ class LateEventsInRacesTest extends StampedScenarios {
 
     assertThat(withdrawnMs(ORDERS + "rule r per k { expect order followed by pay within 3s }", 1))
         .doesNotContain(4000L);
+  }
+
+  /** Another key's wide bound widens the search, but is no part of what the cluster has learned. */
+  @Test
+  void aWithdrawalGivesTheLateEventsOwnTimes() {
+    emit(0, 900, "slow", "lock", Map.of("k", "k2"));
+    emit(100, 1, "guard", "lock");
+    emit(4000, 1, "visitor", "open");
+    emit(9000, 1, "newcomer", "unlock");
+    lateFrom(3000);
+
+    assertThat(reasonsOfWithdrawals(DOOR))
+        .singleElement(STRING)
+        .containsPattern("unlock between \\S+02\\.99\\d+Z and \\S+03\\.00\\d+Z");
   }
 
   /** The second order crosses the limit, unless the first truly came after it. */

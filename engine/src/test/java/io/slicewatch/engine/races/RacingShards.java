@@ -286,11 +286,19 @@ final class RacingShards {
 
   /** The violations that the late news takes back. */
   List<Verdict> withdrawn() {
-    Withdrawer withdrawer =
-        new Withdrawer(program, PositionRange.ALL, lateNews, Lookups::couldSpare);
+    Withdrawer withdrawer = withdrawer();
     return verdicts.stream()
         .filter(verdict -> withdrawer.wantsLike(verdict) && !withdrawer.review(verdict).isEmpty())
         .toList();
+  }
+
+  /** What those withdrawals say. */
+  List<String> reasonsOfWithdrawals() {
+    return withdrawn().stream().map(each -> withdrawer().review(each).getLast().reason()).toList();
+  }
+
+  private Withdrawer withdrawer() {
+    return new Withdrawer(program, PositionRange.ALL, lateNews, Lookups::couldSpare);
   }
 
   private void finish(Shard shard) {

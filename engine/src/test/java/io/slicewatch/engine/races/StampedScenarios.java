@@ -176,6 +176,10 @@ abstract class StampedScenarios {
         .toList();
   }
 
+  List<String> reasonsOfWithdrawals(String rules) {
+    return shards(Program.of(RuleSet.compile(rules)), 1).whole().reasonsOfWithdrawals();
+  }
+
   /** Does the same for shards that are cut inside the key, and merge before the last event. */
   List<String> failuresAcrossMerge(String rules) {
     Program program = Program.of(RuleSet.compile(rules));

@@ -132,7 +132,9 @@ final class EventRoutes {
       events = read(call, options, rules);
     } catch (HttpFailure refusal) {
       RefusedBody body = refusedBody(call, options, rules);
-      if (body.linesBySource().isEmpty()) {
+      // A numbered client's other events may be queued behind it.
+      boolean holdsOthers = options.incarnation() != null && options.waitedNs() >= Protocol.MAX_ERROR_NS;
+      if (body.linesBySource().isEmpty() && !holdsOthers) {
         confirm(rules, again);
       } else {
         passOn(call, options, rules, body, again);
@@ -198,6 +200,7 @@ final class EventRoutes {
       declareTypes(events, options.types(), rules);
     }
     call.requireMayEmit(rules.knownAmong(events.schemas()), rules.renames());
+    call.requireMayEmit(events.typesLeftOut(), rules.renames());
     return events;
   }
 

@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,7 @@ final class PostedEvents implements PostLines {
   /** What is wrong with the first {@link #malformed} records. */
   private final List<TraceException> problems = new ArrayList<>();
 
+  private final Set<String> typesLeftOut = new TreeSet<>();
   private @Nullable RefusedBody gap;
   private @Nullable TraceException firstTypeless;
   private boolean hasObject;
@@ -144,6 +147,7 @@ final class PostedEvents implements PostLines {
     if (isEvent || isBroken || RefusedBody.mayHoldEvent(record, declared)) {
       gap = gap != null ? gap : newGap.get();
       gap.readRecord(record);
+      typesLeftOut.addAll(decoder.lastEventNames());
       if (malformed++ < MAX_PROBLEMS) {
         problems.add(problem);
       }
@@ -277,6 +281,11 @@ final class PostedEvents implements PostLines {
   /** What is wrong with the first of those. */
   List<TraceException> problems() {
     return problems;
+  }
+
+  /** The declared types that those plainly have. */
+  Set<String> typesLeftOut() {
+    return typesLeftOut;
   }
 
   /** What can be read of those, or null if there are none. */

@@ -14,7 +14,6 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.simulator.cluster.FakePort;
 import io.slicewatch.simulator.world.FakeDisk;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -529,7 +528,6 @@ class PostLeasesTest extends LeaseScenario {
 
   /** The charge may be a retry, but is no evidence that any capture was held up. */
   @Test
-  @KnownBug("N951")
   void norForAPostOfAnotherTypeJustAfterItsSilence() {
     post(healthy, "hold", "a");
     run(4000);
@@ -541,6 +539,24 @@ class PostLeasesTest extends LeaseScenario {
     run(5000);
 
     assertThat(standing()).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void butARetryThatComesThenWithdrawsWhatItAverts(boolean followsAnotherType) {
+    post(healthy, "hold", "a");
+    run(4000);
+    world.network().isolate(troubled);
+    run(2000);
+    world.network().healAll();
+    assertThat(world.runUntil(() -> !standing().isEmpty(), Duration.ofSeconds(5))).isTrue();
+    if (followsAnotherType) {
+      post(healthy, "charge", "other");
+      run(400);
+    }
+    post(healthy, "capture", "a");
+
+    assertOnlyAPlantedViolationStands();
   }
 
   /** A client may be waiting for it, so the failures since its last word are suspects at once. */

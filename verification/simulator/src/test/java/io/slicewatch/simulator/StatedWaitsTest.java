@@ -2,9 +2,11 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.lane.Poster;
+import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
@@ -134,6 +136,44 @@ class StatedWaitsTest extends LeaseScenario {
     assertOnlyAPlantedViolationStands();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soMayItsFirstEventOfAType(boolean afterAFailover) {
+    post(healthy, "hold", "a");
+    run(9000);
+    waited(troubled, new Posted(RULES).event("shop", "charge", "b").numbered(0), 8000);
+    if (afterAFailover) {
+      cluster.map().lanes().forEach(lane -> handOver(lane.primary().node()));
+    }
+    waited(troubled, new Posted(RULES).event("shop", "capture", "a").numbered(1), 0);
+
+    assertOnlyAPlantedViolationStands();
+  }
+
+  @Test
+  void butNotOneThatComesAfterItsBacklog() {
+    post(healthy, "hold", "a");
+    run(9000);
+    waited(troubled, new Posted(RULES).event("shop", "charge", "b").numbered(0), 8000);
+    run(12_000);
+    waited(troubled, new Posted(RULES).event("shop", "capture", "a").numbered(1), 0);
+    run(5000);
+
+    assertThat(standing()).containsExactly("a");
+  }
+
+  @Test
+  void eventsMayAlsoBeQueuedBehindARefusedPostThatHasNone() {
+    post(healthy, "hold", "a");
+    waited(troubled, new Posted(RULES).event("shop", "capture", "b").numbered(0), 0);
+    run(9000);
+    Post.Part none = new Post.Part("shop", Post.Numbering.CLIENT, 1, 1, null, List.of());
+    submit(troubled, new Post(List.of(), List.of(none), new byte[0], null), true, waitOf(8000));
+    post(troubled, "capture", "a");
+
+    assertOnlyAPlantedViolationStands();
+  }
+
   @Test
   void orBehindOneThatIsRefused() {
     post(healthy, "hold", "a");
@@ -176,6 +216,10 @@ class StatedWaitsTest extends LeaseScenario {
 
     assertThat(standing()).hasSize(80);
     assertThat(subscriber.verdicts()).anyMatch(each -> each.rule().name().equals("once"));
+  }
+
+  private void handOver(int node) {
+    operator.await(Address.agent(node), new OperatorRequest.HandOver(), Duration.ofSeconds(15));
   }
 
   private static Post event(String type, String key) {

@@ -26,7 +26,7 @@ class JoiningNodeTest {
     long joinedNs = rig.nowNs();
     rig.join(JOINING.withBoot(1));
     if (hasLease) {
-      rig.tell(JOINING.id(), new PostDesk.Report(1, joinedNs, 0, true, null, 0));
+      rig.tell(JOINING.id(), new PostDesk.Report(1, joinedNs, 0, true, null, 0, null));
     }
     reportFor(3000);
 
@@ -60,7 +60,7 @@ class JoiningNodeTest {
     long arrivedNs = rig.nowNs();
     reportFor(3000);
 
-    rig.tell(JOINING.id(), new PostDesk.Report(1, arrivedNs, 0, true, null, 0));
+    rig.tell(JOINING.id(), new PostDesk.Report(1, arrivedNs, 0, true, null, 0, null));
     reportFor(300);
 
     assertThat(rig.frontier.ofType("tick")).isLessThanOrEqualTo(arrivedNs);
@@ -68,12 +68,12 @@ class JoiningNodeTest {
   }
 
   private void report(KeptOut kept) {
-    rig.tell(JOINING.id(), new PostDesk.Report(1, rig.nowNs(), 0, true, kept, 0));
+    rig.tell(JOINING.id(), new PostDesk.Report(1, rig.nowNs(), 0, true, kept, 0, null));
   }
 
   private void reportFor(int ms) {
     for (int left = ms; left > 0; left -= 100) {
-      rig.tell(new PostDesk.Report(1, rig.nowNs(), 0, true, null, 0));
+      rig.tell(new PostDesk.Report(1, rig.nowNs(), 0, true, null, 0, null));
       rig.run(100);
     }
   }

@@ -79,7 +79,7 @@ class UnawaitedPostsTest {
   private void postSlowly() {
     Post post = new Posted(RuleSet.compile(RULES)).event("", "capture", "first").unnumbered();
     long nowNs = rig.nowNs();
-    rig.tell(new PostDesk.Report(1, nowNs - 900 * MS - 1, 0, true, null, 0));
+    rig.tell(new PostDesk.Report(1, nowNs - 900 * MS - 1, 0, true, null, 0, null));
     rig.tell(new Post.Expect(Set.of("hold", "capture")));
     rig.post(post.with(post.parts(), new Post.Arrival(nowNs - 900 * MS, nowNs, 0)));
   }

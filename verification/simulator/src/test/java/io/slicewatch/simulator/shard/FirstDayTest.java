@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
 import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.Posted;
 import io.slicewatch.simulator.cluster.Shape;
 import java.time.Duration;
 import java.util.List;
@@ -92,6 +96,43 @@ class FirstDayTest {
       assertThat(rig.violated("paid", "order")).isEmpty();
       assertThat(suspects(rig)).containsExactlyInAnyOrder("earlier", "later");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aRefusedTrialPostIsNoFirstEvent(boolean precedesTheRule, boolean hasKeys) {
+    try (ShardRig rig = cluster(false)) {
+      if (precedesTheRule) {
+        refuseACharge(rig, hasKeys);
+      }
+      apply(rig, false, false);
+      rig.run(2);
+      if (!precedesTheRule) {
+        refuseACharge(rig, hasKeys);
+      }
+      rig.run(40);
+      var shop = rig.source("shop", "refunded");
+      rig.run(1);
+      shop.emit("refunded", Map.of("order", "early"));
+      rig.run(25);
+      shop.emit("refunded", Map.of("order", "late"));
+      rig.run(3);
+
+      assertThat(rig.violated("paid", "order")).containsExactly("late");
+      assertThat(suspects(rig)).contains("early");
+    }
+  }
+
+  private static void refuseACharge(ShardRig rig, boolean hasKeys) {
+    Posted lines = new Posted(RuleSet.compile(EVENTS));
+    Post post =
+        (hasKeys ? lines.event("trial", "charged", "x") : lines.keyless("trial", "charged"))
+            .unnumbered();
+    long nowNs = rig.world.host(0).monotonicNs();
+    PostDesk.Submit refused = new PostDesk.Submit(post, true, false, nowNs, nowNs);
+    assertThat(rig.operator.await(PostDesk.address(0), refused, Duration.ofSeconds(5)))
+        .containsInstanceOf(Post.Noted.class);
+    rig.run(3);
   }
 
   @Test
