@@ -11,9 +11,6 @@ Their finds have files in [bugs](bugs/README.md). **The fixes of endings, of the
 | A Java process that started and died within an outage, with no agent, made a `clock` gap | Once |
 | Chains of edits and rollbacks had 19 violations that a checker did not expect. It does not model lengthened timers, which all five that were read had | Once |
 | A backtest with a hole counted 6,869 events of 4,996 | Once |
-| With `max_delay_ms`, a malformed line of a type that the token lacks gets 200, "now a gap", and makes none | Once |
-| A refused body with no line that could be an event reaches no lane, so its stated wait covers nothing | By reading |
-| A client's first event of a type, queued behind a long wait, is not covered | By reading |
 | Many idle rotated logs that leave one listing lose their marks, and would be read again. A deleted folder counts as a successor, though its writer goes on | By reading |
 | A process in another PID namespace that opens and closes its own spool's lock can still be adopted | By reading |
 | `HandOvers.matching` recalls all of a parent's children from tiles at once. Under 1 GiB free, no tiles are folded | By reading |
@@ -21,17 +18,9 @@ Their finds have files in [bugs](bugs/README.md). **The fixes of endings, of the
 
 A seventh model only read the changes from 32fab7040 to 3ad403aa. Its first lead was a false violation, which is [fixed](bugs/N5200-first-day-blames-the-past.md). These are its others, with the lines of 3ad403aa.
 
-## 2. A gap counts as a rule's first event, and ends its past early (N5200)
+## 2. A gap counts as a rule's first event, and ends its past early
 
-**Steps.** Apply the same rule. Before the application emits, cause any gap on `charged` or `refunded`: a refused trial post, or a feed that relays a loss while it is idle.
-Deploy the application a day later. Its first refund of an old charge is a violation, though the cluster had accepted no event of either type.
-
-**Cause.** Gaps call the same `noteUse` as events (`FrameIntake.java:516` and `545`, `RefusedPosts.java:233`, `273` and `299`). That logs the notice and marks the type as used, so no later one follows.
-The suspect's text also says that the cluster had no such event "until" that time.
-
-**How sure.** Of the path, sure. A refused event arguably shows that its application has begun. A feed's loss that holds no record shows nothing.
-
-**Smallest fix.** Name it under "Left" and in the manual. A real fix has a stretch without keys log no notice, and needs a note of its own for the first event, apart from first use.
+It is [fixed](bugs/N8500-a-gap-counts-as-the-first-event.md).
 
 ## 3. After a failover, Alertmanager pages again for violations that had been resolved (N7604)
 

@@ -47,7 +47,7 @@ Rules with parent instances get the first test, since the search would have to p
 
 ## Left
 
-A verdict does not keep the error bounds of its evidence, so they are taken to be 50 ms. Nothing is withdrawn for
+A violation keeps [its own late bound](bugs/N5602-withdrawn-just-before-a-gap.md), but not those of its evidence, so they are taken to be 50 ms. Nothing is withdrawn for
 a rule that has been removed, since its events are no longer routed.
 
 ## Which violations a late event reaches

@@ -1,6 +1,6 @@
 # N5602: a true violation just before a `delayed` gap was withdrawn
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, which is a model, with a checker that is not in this repository. It failed two [runs under faults](../promises-checked-for-0.4.0.md), with one violation each.
 
@@ -23,6 +23,8 @@ Longer bounds were noted by rule, for every step of every key. So one held-up po
 
 **Cost.** A failing event reads its key's events in the pass once. The short grades follow what 0.3.0 reads of a checkpoint.
 
-**Left.** Stretches are kept by rule, and are joined. So in a storm of violations, or 128 violations later, one may count as up to twice as late as the worst of its neighbours.
-A computed deadline still counts as 50 ms late, and a violation from before a checkpoint of 0.3.0 as 67 ms.
-`LateEventsInRacesTest.norOneBesideATimeoutWithAWideBound` is expected to fail. Only a bound in each verdict would end it, and that has not been tried.
+**A bound in each violation.** Those stretches are kept by rule, and are joined. So a violation beside one with a wide bound was still withdrawn. Each violation now stores its own (`Verdict.lateNs`), from the same three sources,
+and is withdrawn only if both say that it may lie in the gap. So nothing is withdrawn that was not before. It comes after all that earlier releases read, behind a flag that they ignore, and is in no digest and no JSON.
+That costs about 3 bytes a violation. `norOneBesideATimeoutWithAWideBound` failed without it.
+
+`LateBounds` stays. It says how far back to search, and stands for the bounds of violations that have none: those of 0.4.0, of a scout, and those that only a dropped event makes. A computed deadline still counts as 50 ms late.

@@ -36,13 +36,20 @@ The last word must be newer than what has been judged. So while any lease runs, 
 **Found on the way.** The new timing made `orOneThatLostPowerJustAfterItsAnswerOrBeforeIt` fail. A link that healed delivered a dead process's request for a lease, a minute late, and the node's whole absence became a gap.
 A report that is over 5 s old now counts as a last word only from the process that the lane knows already.
 
-**What remains.** If a node is silent and the first post comes over 1.2 s later, that post may be a retry. Violations have been reported by then, and the gap withdraws them. A holder's planned restart is still a gap, which withdraws nothing.
+**A post that comes only afterwards.** If a node is silent and the first post comes over 1.2 s later, that post may be a retry. Violations have been reported by then, and the gap for all posted types withdrew them.
+Nodes now report their last post of each type (`LastPosts`), and so does the watermark. Once a lane has let the suspected stretch be judged, each type gets its gap only when it is posted within the time for retries.
+So a `charge` withdraws no timeout of a hold. Every event that was held up and comes in that time is still covered, by its own post. Before the stretch is judged the gap is for all types, as it withdraws nothing.
 
-`norForAPostOfAnotherTypeJustAfterItsSilence` is expected to fail for that. Two ways out were worked through on paper, and neither was built:
+It costs up to 64 names in each report. A node of 0.4.0 tells only one time, which stands for all types.
 
-| Option | Why not |
+| Option that lost | Why |
 |---|---|
 | Hold the posted types until the time for retries is over | The same failures become suspects, only without the page. Alerts would wait up to 16 s after every slow failover, with no post in sight |
-| Once that time has been judged, give each post a gap for its own client's types | The lane that suspects the trouble is seldom the post's, so promises would have to carry types. It saves nothing for the post's own rules, and the manual promises one gap for all posted types |
+| The suspecting lane tells all lanes, and each covers its own posts | It needs a handshake before any frontier moves. The reports already carried the last post's time to every lane |
 
-**Tests.** In `PostLeasesTest`: `aTrueViolationIsNotWithdrawnWhenANodeWithoutALeaseFails`, `norWhenItFallsSilentWhilePostsAreComing` and `aPlannedRestartWithoutALeaseIsNoGap`.
+**Left.** The post's own type has its gap for all keys, so a capture of one hold withdraws the timeout of another: `norForAPostOfAnotherKey` is expected to fail. Keys would take that handshake, and a chain of late events of 2 s each, since
+the engine takes keys only with a bound of 1 s. Each of those makes suspects of its own. The type would still need a gap without keys from the frontier on, as the retry's stamp is wrong. So this would save only the failures of the first few seconds, and was not built.
+A second trouble within the time for retries joins the first, and its gap starts with that.
+
+**Tests.** In `PostLeasesTest`: `aTrueViolationIsNotWithdrawnWhenANodeWithoutALeaseFails`, `norWhenItFallsSilentWhilePostsAreComing`, `aPlannedRestartWithoutALeaseIsNoGap` and `norForAPostOfAnotherTypeJustAfterItsSilence`.
+`butARetryThatComesThenWithdrawsWhatItAverts` guards the other side.

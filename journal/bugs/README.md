@@ -746,6 +746,9 @@ read only by its author.
 | [N7405](N7405-odd-name-ends-the-agent-and-files-stay-open.md) | fixed | a file's name ends the agent, and finished files stay open |
 | [N7406](N7406-log-is-deleted-under-its-writer-unwatched.md) | open | a log is deleted while the agent is down, and its writer keeps it |
 | [N7500](N7500-stated-wait-doubts-every-type.md) | fixed | one client's `waited_ms` put every posted type in doubt, and could be lost |
+| [N8500](N8500-a-gap-counts-as-the-first-event.md) | fixed | a gap counted as a rule's first event, and ended its past early |
+| [N8501](N8501-waits-that-covered-too-little.md) | fixed | a client's stated wait did not cover all that was queued behind it |
+| [N8502](N8502-a-barred-line-is-called-a-gap.md) | fixed | a wrong line of a type that the token lacks was called a gap, and made none |
 | [N7501](N7501-node-behind-on-rules-refuses.md) | fixed | a node that was behind on the rules refused a right post, with no gap |
 | [N7502](N7502-drain-blinds-posted-types.md) | fixed | a planned drain was a gap of 17 s for posted types |
 | [N7503](N7503-stuttering-node-stops-posted-rules.md) | fixed | one node that kept stalling stopped every rule on a posted type |
@@ -824,7 +827,7 @@ read only by its author.
 | [N5500](N5500-status-lag-of-the-leading-rule.md) | fixed | `status` gave the lag of the leading rule as the cluster's |
 | [N5600](N5600-short-pause-withdraws-later.md) | fixed | a short pause of a node withdraws true violations up to 15 s later |
 | [N5601](N5601-message-just-after-an-adjustment.md) | fixed | just after an adjustment, a violation had the old message or none |
-| [N5602](N5602-withdrawn-just-before-a-gap.md) | partly fixed | a true violation just before a `delayed` gap was withdrawn |
+| [N5602](N5602-withdrawn-just-before-a-gap.md) | fixed | a true violation just before a `delayed` gap was withdrawn |
 | [N5650](N5650-delete-without-its-old-row.md) | fixed | a delete without its old row has null or 0 in the other columns |
 | [N5900](N5900-late-gap-renews-an-ended-mark.md) | fixed | after two late events in a rule with look-ups, twins could differ on a suspect |
 | [N5901](N5901-partly-late-event-passes-for-one-more.md) | fixed | a partly late event could give a false violation |
@@ -851,4 +854,4 @@ read only by its author.
 | [N8151](N8151-twins-on-small-nodes-trail-for-good.md) | open | on small, busy nodes the twins may trail for minutes |
 | [N7951](N7951-a-twin-pauses-for-a-scout.md) | fixed | a twin paused for a copy that scouted, and neither worked off the backlog |
 | [N8152](N8152-pages-with-mixed-deadlines-are-read-in-every-pass.md) | partly fixed | pages with rows of many ages are read whole in every pass |
-| [N7952](N7952-a-withdrawal-without-evidence-for-a-newcomer.md) | open | a violation is withdrawn for a newcomer's late event, and nothing in the run fits |
+| [N7952](N7952-a-withdrawal-without-evidence-for-a-newcomer.md) | fixed | a violation is withdrawn for a newcomer's late event, and nothing in the run fits |

@@ -72,7 +72,16 @@ class TeamsTest {
 
     mutesAndDestinationsStillHold();
     alertsAreFiltered();
+    aWrongLineOfAnotherTypeIsNotCalledAGap();
     aBackupHoldsTheTeams();
+  }
+
+  /** A token can put only its own types in doubt, so such a line is refused as a right one is. */
+  private void aWrongLineOfAnotherTypeIsNotCalledAGap() {
+    List<Map<String, String>> lines =
+        List.of(Map.of("event", "capture", "hold", "h9"), Map.of("event", "swipe"));
+    assertThatThrownBy(() -> client("service").call("POST", "/v1/events?max_delay_ms=0", lines))
+        .hasMessageContaining("and not swipe");
   }
 
   private void aTeamChangesOnlyItsOwn() {

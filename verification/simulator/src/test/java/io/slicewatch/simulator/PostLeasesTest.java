@@ -14,6 +14,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.simulator.cluster.FakePort;
 import io.slicewatch.simulator.world.FakeDisk;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -529,12 +530,7 @@ class PostLeasesTest extends LeaseScenario {
   /** The charge may be a retry, but is no evidence that any capture was held up. */
   @Test
   void norForAPostOfAnotherTypeJustAfterItsSilence() {
-    post(healthy, "hold", "a");
-    run(4000);
-    world.network().isolate(troubled);
-    run(2000);
-    world.network().healAll();
-    assertThat(world.runUntil(() -> !standing().isEmpty(), Duration.ofSeconds(5))).isTrue();
+    missADeadlineInAShortSilence();
     post(healthy, "charge", "other");
     run(5000);
 
@@ -544,12 +540,7 @@ class PostLeasesTest extends LeaseScenario {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void butARetryThatComesThenWithdrawsWhatItAverts(boolean followsAnotherType) {
-    post(healthy, "hold", "a");
-    run(4000);
-    world.network().isolate(troubled);
-    run(2000);
-    world.network().healAll();
-    assertThat(world.runUntil(() -> !standing().isEmpty(), Duration.ofSeconds(5))).isTrue();
+    missADeadlineInAShortSilence();
     if (followsAnotherType) {
       post(healthy, "charge", "other");
       run(400);
@@ -557,6 +548,25 @@ class PostLeasesTest extends LeaseScenario {
     post(healthy, "capture", "a");
 
     assertOnlyAPlantedViolationStands();
+  }
+
+  @Test
+  @KnownBug("N951")
+  void norForAPostOfAnotherKey() {
+    missADeadlineInAShortSilence();
+    post(healthy, "capture", "other");
+    run(5000);
+
+    assertThat(standing()).containsExactly("a");
+  }
+
+  private void missADeadlineInAShortSilence() {
+    post(healthy, "hold", "a");
+    run(4000);
+    world.network().isolate(troubled);
+    run(2000);
+    world.network().healAll();
+    assertThat(world.runUntil(() -> !standing().isEmpty(), Duration.ofSeconds(5))).isTrue();
   }
 
   /** A client may be waiting for it, so the failures since its last word are suspects at once. */
