@@ -71,7 +71,16 @@ public final class PinnedFile implements Closeable {
   private final int descriptor;
 
   public PinnedFile(Path file) throws IOException {
-    descriptor = open(file, O_PATH | O_NOFOLLOW);
+    this(open(file, O_PATH | O_NOFOLLOW));
+  }
+
+  private PinnedFile(int descriptor) {
+    this.descriptor = descriptor;
+  }
+
+  /** Holds on to the file that a process has open, given that descriptor's path in /proc. */
+  public static PinnedFile behind(Path othersDescriptor) throws IOException {
+    return new PinnedFile(open(othersDescriptor, O_PATH));
   }
 
   private static int open(Path file, int flags) throws IOException {

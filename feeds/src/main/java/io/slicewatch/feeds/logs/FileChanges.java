@@ -6,15 +6,18 @@ import io.slicewatch.feeds.PinnedFile.Writers;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.logs.FileMark.Times;
 import io.slicewatch.feeds.logs.FileMark.Trait;
+import io.slicewatch.feeds.logs.TailMarks.Forgotten;
 import io.slicewatch.feeds.logs.WatchedFiles.Sighting;
+import io.slicewatch.wire.Protocol;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,16 +37,19 @@ final class FileChanges {
   private final RepeatedLines repeats;
   private final Archives archives;
   private final RareWarning waiting = new RareWarning(LOG);
+  private @Nullable Forgotten forgotten;
 
   FileChanges(
       WatchedFiles watched,
       List<LogFile> files,
       List<LogFile> former,
+      @Nullable Forgotten forgotten,
       RepeatedLines repeats,
       Archives archives) {
     this.watched = watched;
     this.files = files;
     this.former = former;
+    this.forgotten = forgotten;
     this.repeats = repeats;
     this.archives = archives;
   }
@@ -77,7 +83,16 @@ final class FileChanges {
       retire(file);
     }
     long open = watched.all().stream().filter(WatchedFile::isHeld).count();
-    former.subList(0, (int) Math.max(0, former.size() - LEAST_FORMER - 2 * open)).clear();
+    List<LogFile> oldest =
+        former.subList(0, (int) Math.max(0, former.size() - LEAST_FORMER - 2 * open));
+    for (LogFile file : oldest) {
+      forgotten = Forgotten.join(forgotten, file, nowNs + Protocol.MAX_AHEAD_NS);
+    }
+    oldest.clear();
+  }
+
+  @Nullable Forgotten forgotten() {
+    return forgotten;
   }
 
   private void findUnmarked() {
@@ -94,6 +109,7 @@ final class FileChanges {
           continue;
         }
         WatchedFile found = watched.find(seen, List.of());
+        found = found != null ? found : watched.findDeleted(seen, List.of());
         if (found == null) {
           watched.lose(seen.place() + " has vanished before it was read");
         } else {
@@ -119,28 +135,54 @@ final class FileChanges {
       waiting.warn("rules wait, since " + file.path() + " cannot be found: " + e);
       return false;
     }
+    if (file.watched == null && !file.is(Trait.FINISHED) && !file.wasSoughtInProcesses) {
+      seekInProcesses(file);
+    }
     if (file.watched != null) {
       return true;
     } else if (file.is(Trait.ORPHANED) && !hasSuccessor(file)) {
       waiting.warn(
-          ("rules wait, since %s was deleted while a process wrote to it, and cannot be opened again."
-                  + " Have that process reopen its log. If it has ended, write a line to that path")
+          ("rules wait, since %s was deleted, and a process that this agent cannot inspect may still"
+                  + " write to it. Have that process reopen its log, or write a line to that path")
               .formatted(file.path()));
       return false;
     } else if (!file.is(Trait.FINISHED)) {
-      watched.lose(file.path() + " has vanished, perhaps with lines that were not read");
-      repeats.doubt(file, Trait.DISPLACED);
+      noteVanished(file);
     }
     retire(file);
     return false;
   }
 
-  /** Whether a deleted file's writer has gone on in another, or has nowhere to. */
+  /**
+   * Reads on in a deleted file if its writer can be found. One that may be hidden is waited for if
+   * it was seen before, or if the file that was made for it has stayed empty.
+   */
+  private void seekInProcesses(LogFile file) {
+    file.wasSoughtInProcesses = true;
+    file.watched = watched.findDeleted(new Sighting(file.id, file.place), file.proof());
+    if (file.watched != null) {
+      return;
+    } else if (!watched.mayBeOpenUnseen(file.id)) {
+      file.set(Trait.ORPHANED, false);
+    } else if (!file.is(Trait.ORPHANED)
+        && successorsOf(file).mapToLong(each -> each.size).max().orElse(-1) == 0) {
+      file.set(Trait.ORPHANED, true);
+      noteVanished(file);
+    }
+  }
+
+  private void noteVanished(LogFile file) {
+    watched.lose(file.path() + " has vanished, perhaps with lines that were not read");
+    repeats.doubt(file, Trait.DISPLACED);
+  }
+
+  /** Whether a deleted file's writer has gone on in another. */
   private boolean hasSuccessor(LogFile file) {
-    return Files.notExists(requireNonNull(file.path().getParent()))
-        || watched.all().stream()
-            .anyMatch(each ->
-                each.size > 0 && each.modifiedNs >= file.modifiedNs && takesOver(each, file));
+    return successorsOf(file).anyMatch(each -> each.size > 0 && each.modifiedNs >= file.modifiedNs);
+  }
+
+  private Stream<WatchedFile> successorsOf(LogFile file) {
+    return watched.all().stream().filter(each -> takesOver(each, file));
   }
 
   /** A number in a name may be another writer's, as with {@code worker.2.log}. */
@@ -200,14 +242,20 @@ final class FileChanges {
       fresh.add(file);
       WatchedFile log = inUse.get(each.family());
       noteIfDisplaced(file, each, inUse);
+      if (forgotten != null && forgotten.mayHave(each)) {
+        file.oldUntilNs = forgotten.eventNs();
+      }
       if (archives.unpackTo(each.place()) && !each.isDeleted) {
         file.oldUntilNs = promisedNs;
       } else if (log != null && each.isRotated) {
         LogFile known = marked.get(log);
         // A file that was renamed is older than the log that follows it.
-        if (known == null ? each.id.isYoungerThan(log.id) : !log.id.isYoungerThan(each.id)) {
+        boolean mayBeCopy =
+            known == null ? each.id.isYoungerThan(log.id) : !log.id.isYoungerThan(each.id);
+        // Once an event of the log has been read, the new file's first one tells.
+        if (mayBeCopy && (known == null || known.last == null)) {
           repeats.doubt(file, Trait.DERIVED);
-          if (known == null || (known.last == null && known.modifiedNs != log.modifiedNs)) {
+          if (known == null || known.modifiedNs != log.modifiedNs) {
             watched.lose(
                 log.path() + " has been copied, and nothing shows that it was not truncated");
           }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param head its first bytes
  * @param tail the last bytes before the offset
  * @param times of the events that have been relayed from it
- * @param oldUntilNs if it was unpacked, its lines up to this time have been dealt with
+ * @param oldUntilNs if it was unpacked or may have come back, its lines up to this time may have
+ *     been relayed
  * @param pieces a container's lines that are begun before the offset and not ended
  */
 record FileMark(
@@ -50,7 +51,7 @@ record FileMark(
   enum Trait {
     /** It has been read to its end and nothing more is expected, so it may vanish unwatched. */
     FINISHED,
-    /** It has been deleted, and a process still has it open for writing. */
+    /** It has been deleted, and a process may still have it open for writing. */
     ORPHANED,
     /** It began with a truncation, so its log is one that gets truncated. */
     EMPTIED,

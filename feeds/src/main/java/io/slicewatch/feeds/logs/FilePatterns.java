@@ -59,10 +59,11 @@ final class FilePatterns {
    *
    * @param files by their inodes
    * @param archives the compressed files, which are not read
+   * @param folders those that were searched for a pattern's name, or for a glob
    * @param blocked the folders and links that could not be read, with the reasons
    */
   record Listing(
-      Map<String, FoundFile> files, List<FoundFile> archives, Map<Path, IOException> blocked) {}
+      Map<String, FoundFile> files, List<FoundFile> archives, Set<Path> folders, Map<Path, IOException> blocked) {}
 
   private final List<List<Step>> patterns = new ArrayList<>();
   private final RareWarning loops = new RareWarning(LOG);
@@ -86,7 +87,7 @@ final class FilePatterns {
   }
 
   Listing list() {
-    Listing listing = new Listing(new LinkedHashMap<>(), new ArrayList<>(), new HashMap<>());
+    Listing listing = new Listing(new LinkedHashMap<>(), new ArrayList<>(), new HashSet<>(), new HashMap<>());
     Map<Resolved, Set<String>> targets = new LinkedHashMap<>();
     patterns.forEach(steps -> walk(Resolved.ROOT, steps, targets, listing));
     // A link's target is rotated where it lies, and may be missing for a moment.
@@ -106,11 +107,13 @@ final class FilePatterns {
       Resolved folder, List<Step> steps, Map<Resolved, Set<String>> targets, Listing listing) {
     Step step = steps.getFirst();
     boolean isLast = steps.size() == 1;
+    boolean isSearched = step.isGlob || isLast;
+    if (isSearched) {
+      listing.folders.add(folder.path());
+    }
     try {
       for (Path entry :
-          step.isGlob || isLast
-              ? entriesOf(folder.path())
-              : List.of(folder.path().resolve(step.text))) {
+          isSearched ? entriesOf(folder.path()) : List.of(folder.path().resolve(step.text))) {
         boolean isLeaf = isLast && add(entry, folder.owners(), step::matches, listing);
         Resolved inner =
             !isLeaf && step.matches(entry.getFileName().toString()) ? resolve(folder, entry) : null;

@@ -85,9 +85,9 @@ final class FollowedFiles {
     marks.former().forEach(mark -> former.add(new LogFile(mark)));
     files.forEach(file -> file.completeNs = completeNs);
     this.survey = new LogSurvey(noTypes);
-    this.repeats = new RepeatedLines(files, former, marks.doubtedUntilNs(), survey, watched::lose);
+    this.repeats = new RepeatedLines(files, former, marks.doubtedUntilNs(), delayNs + 2 * errorNs, survey, watched::lose);
     this.archives = new Archives(marks.archives());
-    this.changes = new FileChanges(watched, files, former, repeats, archives);
+    this.changes = new FileChanges(watched, files, former, marks.forgotten(), repeats, archives);
   }
 
   /**
@@ -226,7 +226,7 @@ final class FollowedFiles {
     }
     prove(now, proof);
     if (file.first == null) {
-      repeats.noteFirst(file, now, read);
+      repeats.noteFirst(file, now, read, promisedNs);
     }
     if (tail != null && repeats.passKin(file, now, promisedNs)) {
       return Turn.HAS_MORE;
@@ -347,6 +347,7 @@ final class FollowedFiles {
     return new TailMarks(
         files.stream().map(LogFile::mark).toList(),
         former.stream().map(LogFile::mark).toList(),
+        changes.forgotten(),
         archives.known(),
         repeats.doubtedUntilNs());
   }

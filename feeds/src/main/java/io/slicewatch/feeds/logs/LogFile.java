@@ -35,6 +35,9 @@ final class LogFile {
   /** Whether it has been read as far as the last look saw it. */
   boolean isAtEnd;
 
+  /** Whether it was in no folder, and has been looked for among processes' open files. */
+  boolean wasSoughtInProcesses;
+
   FileId id;
   String place;
   final Set<String> families = new HashSet<>();

@@ -198,7 +198,7 @@ final class LogLines {
   }
 
   /** The events that have a place among these bytes. */
-  private List<Line> placedEvents() {
+  List<Line> placedEvents() {
     return lines.stream().filter(line -> line.kind == Kind.EVENT && line.length > 0).toList();
   }
 

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,17 +101,23 @@ public final class LogRelay implements AutoCloseable {
         settings,
         nodes,
         Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip(),
+        DeletedFiles::ofTheHost,
         System::nanoTime);
   }
 
-  LogRelay(TailSettings settings, Nodes nodes, String boot, LongSupplier nanoTime)
+  LogRelay(
+      TailSettings settings,
+      Nodes nodes,
+      String boot,
+      Supplier<DeletedFiles> deletedFiles,
+      LongSupplier nanoTime)
       throws IOException {
     this.settings = settings;
     this.nanoTime = nanoTime;
     FilePatterns patterns = new FilePatterns(settings.patterns());
     this.relay = new Relay(nodes);
     this.state = new TailState(settings.stateFolder(), boot, settings.patterns());
-    this.watched = new WatchedFiles(patterns, state.seen(), nanoTime);
+    this.watched = new WatchedFiles(patterns, deletedFiles, state.seen(), nanoTime);
     this.countedNanos = nanoTime.getAsLong();
     this.log =
         new RelayedLog(

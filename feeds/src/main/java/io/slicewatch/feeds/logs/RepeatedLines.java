@@ -35,21 +35,29 @@ final class RepeatedLines {
   /** So much of a copy that cannot be proved is read line by line. More would hold up the rules. */
   private static final long MOST_SIFTED_BYTES = 4 << 20;
 
+  /** So much of a log is searched for the first event of what may be a copy of its end. */
+  private static final long MOST_SEARCHED_BYTES = 128 << 20;
+
   private final List<LogFile> files;
   private final List<LogFile> former;
   private final Map<String, Long> doubtedUntilNs;
   private final LogSurvey survey;
   private final Consumer<String> lose;
 
+  /** No line is older by more than this than one before it in its file. */
+  private final long disorderNs;
+
   RepeatedLines(
       List<LogFile> files,
       List<LogFile> former,
       Map<String, Long> doubtedUntilNs,
+      long disorderNs,
       LogSurvey survey,
       Consumer<String> lose) {
     this.files = files;
     this.former = former;
     this.doubtedUntilNs = new HashMap<>(doubtedUntilNs);
+    this.disorderNs = disorderNs;
     this.survey = survey;
     this.lose = lose;
   }
@@ -78,8 +86,13 @@ final class RepeatedLines {
     }
   }
 
-  /** Notes a file's first event, if it is among these lines. */
-  void noteFirst(LogFile file, WatchedFile watched, LogLines read) throws IOException {
+  /**
+   * Notes a file's first event, if it is among these lines.
+   *
+   * @param promisedNs the cluster has been told that it has all lines up to this time
+   */
+  void noteFirst(LogFile file, WatchedFile watched, LogLines read, long promisedNs)
+      throws IOException {
     file.first = read.firstEvent();
     if (file.first == null) {
       return;
@@ -95,8 +108,11 @@ final class RepeatedLines {
     }
     if (all().noneMatch(other -> !other.equals(file) && isKin(file, other))) {
       byte[] event = watched.bytesAt(file.first.from(), file.first.length());
+      long timeNs = read.placedEvents().getFirst().timeNs();
+      boolean isOld = timeNs <= promisedNs;
+      long sinceNs = timeNs - disorderNs;
       for (LogFile other : files) {
-        if (!other.equals(file) && hasEvent(other, file, event)) {
+        if (!other.equals(file) && mayHaveHad(other, file, event, isOld, sinceNs)) {
           file.families.addAll(other.families);
           other.families.addAll(file.families);
           doubt(file, Trait.DERIVED);
@@ -106,10 +122,10 @@ final class RepeatedLines {
   }
 
   /**
-   * Whether a file has a new one's first event, which its mark does not show. It may have been
-   * rewritten and then copied, or have given its last lines to its successor.
+   * Whether a file may have had a new one's first event, though its mark does not show that. It may
+   * have been rewritten and then copied, or have given its last lines to another.
    */
-  private static boolean hasEvent(LogFile other, LogFile fresh, byte[] event) {
+  private boolean mayHaveHad(LogFile other, LogFile fresh, byte[] event, boolean isOld, long sinceNs) {
     WatchedFile watched = other.watched;
     if (watched == null || !watched.isHeld()) {
       return false;
@@ -120,14 +136,40 @@ final class RepeatedLines {
       } else if (!fresh.isRelatedTo(other)) {
         return false;
       }
-      long size = watched.open().size();
-      long from = Math.max(0, size - LogLines.MAX_LINE_BYTES);
-      return new String(watched.bytesAt(from, (int) (size - from)), ISO_8859_1)
-          .contains(new String(event, ISO_8859_1));
+      if (!requireNonNull(fresh.watched).isRotated || other.id.isYoungerThan(fresh.id)) {
+        return hasJustBefore(watched, watched.open().size(), event);
+      }
+      // It has the name and the age of a copy. If it is none, its lines are new ones.
+      return isOld
+          || mayHaveSince(watched, sinceNs, event)
+          || !watched.has(other.proof());
     } catch (IOException unreadable) {
       // When it can be read, it is compared in its turn.
       return false;
     }
+  }
+
+  /** Searches a file backwards, as far as an event from before some time. */
+  private boolean mayHaveSince(WatchedFile file, long sinceNs, byte[] event) throws IOException {
+    long size = file.open().size();
+    for (long end = size; end > 0; end -= LogLines.MAX_LINE_BYTES) {
+      if (size - end > MOST_SEARCHED_BYTES || hasJustBefore(file, end, event)) {
+        return true;
+      }
+      long from = Math.max(0, end - LogLines.MAX_LINE_BYTES);
+      if (survey.linesOf(file, from, Math.min(end, from + LogSurvey.WINDOW_BYTES)).lines.stream()
+          .anyMatch(line -> line.kind() == Kind.EVENT && line.timeNs() < sinceNs)) {
+        break;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasJustBefore(WatchedFile file, long end, byte[] event)
+      throws IOException {
+    long from = Math.max(0, end - LogLines.MAX_LINE_BYTES - event.length);
+    return new String(file.bytesAt(from, (int) (end - from)), ISO_8859_1)
+        .contains(new String(event, ISO_8859_1));
   }
 
   private static boolean isKin(LogFile file, LogFile other) {
@@ -224,10 +266,10 @@ final class RepeatedLines {
       long timeNs = line.timeNs();
       if (line.kind() != Kind.EVENT) {
         return true;
-      } else if (file.oldUntilNs != null && timeNs <= file.oldUntilNs) {
-        return false;
-      } else if (timeNs > untilNs
-          || related.stream().noneMatch(other -> other.times != null && other.times.has(timeNs))) {
+      } else if ((file.oldUntilNs == null || timeNs > file.oldUntilNs)
+          && (timeNs > untilNs
+              || related.stream()
+                  .noneMatch(other -> other.times != null && other.times.has(timeNs)))) {
         return true;
       } else if (timeNs > promisedNs) {
         lose.accept(file.path() + " has lines that may have been read before, and are passed over");

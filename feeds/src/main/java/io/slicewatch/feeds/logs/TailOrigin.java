@@ -78,7 +78,7 @@ record TailOrigin(
         settings.toString(),
         fromNanos,
         untilNanos,
-        new TailMarks(marks, List.of(), Archives.sightingsOf(watched.archives()), Map.of()),
+        new TailMarks(marks, List.of(), null, Archives.sightingsOf(watched.archives()), Map.of()),
         search.past,
         search.hasMore && !settings.isFresh());
   }

@@ -33,7 +33,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class TailState implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TailState.class);
-  private static final int FORMAT = 4;
+  private static final int FORMAT = 5;
   private static final String REST = "at-rest-";
 
   /**

@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.Map;
@@ -81,6 +82,30 @@ final class WatchedFile implements AutoCloseable {
     firstFamily = family;
     long ageNs = MILLISECONDS.toNanos(System.currentTimeMillis()) - modifiedNs;
     changedNanos = nowNanos - Math.clamp(ageNs, 0, 2 * STRAGGLING_NS);
+  }
+
+  /** Holds a deleted file through another process's descriptor, if that still leads to it. */
+  static @Nullable WatchedFile behind(Path descriptor, FileId id, long nowNanos)
+      throws IOException {
+    PinnedFile pinned = PinnedFile.behind(descriptor);
+    WatchedFile file = null;
+    try {
+      BasicFileAttributes now = Files.readAttributes(pinned.path(), BasicFileAttributes.class);
+      FileId own = new FileId(String.valueOf(now.fileKey()), now.creationTime().to(NANOSECONDS));
+      if (now.isRegularFile() && own.mayBe(id)) {
+        Path path = DeletedFiles.formerPath(pinned.location());
+        long modifiedNs = now.lastModifiedTime().to(NANOSECONDS);
+        file =
+            new WatchedFile(
+                new FoundFile(id, path, now.size(), modifiedNs, false, Set.of()), nowNanos);
+        file.pin = pinned;
+      }
+      return file;
+    } finally {
+      if (file == null) {
+        pinned.close();
+      }
+    }
   }
 
   /** Where it is, or was when it was deleted. */
@@ -160,7 +185,7 @@ final class WatchedFile implements AutoCloseable {
       writers = now;
     }
     saw(
-        PathText.toPath(PathText.of(pin.location()).replaceFirst("%20\\(deleted\\)$", "")),
+        DeletedFiles.formerPath(pin.location()),
         newSize,
         ((FileTime) Objects.requireNonNull(file.get("lastModifiedTime"))).to(NANOSECONDS),
         nowNanos);

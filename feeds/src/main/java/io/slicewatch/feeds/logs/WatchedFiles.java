@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,14 +47,16 @@ final class WatchedFiles implements AutoCloseable {
   /**
    * What has been seen that the cluster's marks do not have. It is saved for a successor.
    *
+   * @param folders those that were searched, by their {@link PathText}
    * @param blocked the folders that could not be read, as {@link PathText}
    * @param losses why lines may have been missed
    */
-  record Seen(List<Sighting> files, Set<String> blocked, List<String> losses) {
-    static final Seen NOTHING = new Seen(List.of(), Set.of(), List.of());
+  record Seen(List<Sighting> files, Map<String, FolderStamp> folders, Set<String> blocked, List<String> losses) {
+    static final Seen NOTHING = new Seen(List.of(), Map.of(), Set.of(), List.of());
   }
 
   private final FilePatterns patterns;
+  private final Supplier<DeletedFiles> searchOfProcesses;
   private final LongSupplier nanoTime;
   private final Map<String, WatchedFile> files = new LinkedHashMap<>();
   private final RareWarning unreadable = new RareWarning(LOG);
@@ -64,16 +67,26 @@ final class WatchedFiles implements AutoCloseable {
 
   private final Set<String> newLosses = new LinkedHashSet<>();
   private final Set<String> sentLosses = new LinkedHashSet<>();
+  private Map<String, FolderStamp> folders;
   private Set<String> blocked;
   private Map<String, Long> forbiddenSizes = Map.of();
   private List<FoundFile> archives = List.of();
   private long lookedNanos;
   private boolean isWhole;
 
-  WatchedFiles(FilePatterns patterns, Seen before, LongSupplier nanoTime) {
+  /** Null until it is needed after the last look. */
+  private @Nullable DeletedFiles deleted;
+
+  WatchedFiles(
+      FilePatterns patterns,
+      Supplier<DeletedFiles> searchOfProcesses,
+      Seen before,
+      LongSupplier nanoTime) {
     this.patterns = patterns;
+    this.searchOfProcesses = searchOfProcesses;
     this.nanoTime = nanoTime;
     this.unmarked = new ArrayList<>(before.files);
+    this.folders = before.folders;
     this.blocked = before.blocked;
     newLosses.addAll(before.losses);
   }
@@ -83,9 +96,11 @@ final class WatchedFiles implements AutoCloseable {
     long nowNanos = nanoTime.getAsLong();
     boolean wasUnwatched = nowNanos - lookedNanos > UNWATCHED_NS;
     lookedNanos = nowNanos;
+    deleted = null;
     FilePatterns.Listing listing = patterns.list();
     archives = listing.archives();
     noteBlocked(listing.blocked());
+    stamp(listing.folders(), wasUnwatched);
     for (WatchedFile file : List.copyOf(files.values())) {
       long size = file.size;
       FoundFile found = listing.files().get(file.id.inode());
@@ -120,6 +135,22 @@ final class WatchedFiles implements AutoCloseable {
     }
     blocked = places;
     isWhole = places.isEmpty();
+  }
+
+  private void stamp(Set<Path> searched, boolean wasUnwatched) {
+    Map<String, FolderStamp> stamps = new HashMap<>();
+    for (Path folder : searched) {
+      String place = PathText.of(folder);
+      FolderStamp last = folders.get(place);
+      FolderStamp now = FolderStamp.of(folder, last);
+      if (now != null) {
+        stamps.put(place, now);
+        if (wasUnwatched && last != null && now.showsAVisitSince(last)) {
+          lose("something has come and gone unwatched in " + folder + ", and may have been a log");
+        }
+      }
+    }
+    folders = stamps;
   }
 
   private void trace(WatchedFile file, boolean wasUnwatched, long nowNanos) throws IOException {
@@ -199,15 +230,46 @@ final class WatchedFiles implements AutoCloseable {
       if (found != null
           && found.id().mayBe(sought.id)
           && (sought.id.bornNs() != null || !proof.isEmpty())) {
-        return adopt(found, path, proof);
+        return adopt(new WatchedFile(found, nanoTime.getAsLong()), path, proof);
       }
     }
     return null;
   }
 
-  private @Nullable WatchedFile adopt(FoundFile found, Path before, List<HashedBytes> proof)
+  /** Finds a file that was deleted unwatched, among those that processes still have open. */
+  @Nullable WatchedFile findDeleted(Sighting sought, List<HashedBytes> proof) {
+    boolean isToldByBirth = sought.id.bornNs() != null;
+    if (files.containsKey(sought.id.inode()) || (!isToldByBirth && proof.isEmpty())) {
+      return null;
+    }
+    for (Path descriptor : deleted().descriptors().getOrDefault(sought.id.inode(), List.of())) {
+      try {
+        WatchedFile file = WatchedFile.behind(descriptor, sought.id, nanoTime.getAsLong());
+        if (file != null
+            && adopt(file, PathText.toPath(sought.place), isToldByBirth ? List.of() : proof)
+                != null) {
+          var _ = file.trace(nanoTime.getAsLong());
+          return file;
+        }
+      } catch (IOException closed) {
+        // Another descriptor may lead to it.
+      }
+    }
+    return null;
+  }
+
+  /** Whether a deleted file that was not found may be open in some process all the same. */
+  boolean mayBeOpenUnseen(FileId id) {
+    return !deleted().isWhole() || deleted().descriptors().containsKey(id.inode());
+  }
+
+  private DeletedFiles deleted() {
+    deleted = deleted != null ? deleted : searchOfProcesses.get();
+    return deleted;
+  }
+
+  private @Nullable WatchedFile adopt(WatchedFile file, Path before, List<HashedBytes> proof)
       throws IOException {
-    WatchedFile file = new WatchedFile(found, nanoTime.getAsLong());
     file.isListed = false;
     boolean fits = false;
     try {
@@ -223,11 +285,11 @@ final class WatchedFiles implements AutoCloseable {
       return null;
     }
     files.put(file.id.inode(), file);
-    if (!found.path().equals(before)) {
+    if (!file.path().equals(before)) {
       file.changedNanos = nanoTime.getAsLong();
       lose(
           "%s is now %s, which no pattern names, so other files may have been missed"
-              .formatted(before, found.path().getFileName()));
+              .formatted(before, file.path().getFileName()));
     }
     return file;
   }
@@ -288,7 +350,7 @@ final class WatchedFiles implements AutoCloseable {
     }
     Set<String> losses = new LinkedHashSet<>(sentLosses);
     losses.addAll(newLosses);
-    return new Seen(List.copyOf(sightings), blocked, List.copyOf(losses));
+    return new Seen(List.copyOf(sightings), folders, blocked, List.copyOf(losses));
   }
 
   @Override

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Random writers, the real logrotate, edits, kills and outages of the cluster, on real files. No
- * line may come twice, and each that does not come before its promise must lie in a gap. Lines may
+ * line may come twice or after its promise, and each that does not come must lie in a gap. Lines may
  * start or end alike, and many share their time. Files that are deleted while the agent is down
  * give their inodes to new ones.
  *
@@ -34,6 +34,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class LogFaultsPropertyTest {
   private static final Pattern KEY = Pattern.compile("\"k\":\"(k\\d+)\"");
   private static final String CONSTANT = "\"static\":\"" + "x".repeat(5000) + "\"";
+
+  private static final int ROUNDS = Integer.getInteger("rounds", 60);
 
   private enum Faults {
     /** The agent is killed, and files are only renamed. There may be no gap. */
@@ -80,7 +82,7 @@ class LogFaultsPropertyTest {
 
   static IntStream seeds() {
     int first = Integer.getInteger("firstSeed", 0);
-    return IntStream.range(first, first + Integer.getInteger("seeds", 100));
+    return IntStream.range(first, first + Integer.getInteger("seeds", 200));
   }
 
   @ParameterizedTest
@@ -91,16 +93,23 @@ class LogFaultsPropertyTest {
     format = pick(List.of("{%s}\n", "{" + CONSTANT + ",%s}\n", "{%s," + CONSTANT + "}\n"));
     banner = pick(List.of("", "", "Welcome to the shop\n".repeat(300)));
     rig.pattern = pick(List.of("*.log", "*"));
+    rig.seesWriters = seed % 8 < 4;
     try (rig) {
       write(addLog());
       writtenNs.clear();
       rig.pass(Duration.ofSeconds(2));
       rig.run();
-      for (int round = 0; round < 30; round++) {
+      for (int round = 0; round < ROUNDS; round++) {
         round();
       }
       rig.pass(Duration.ofSeconds(faults == Faults.WATCHED ? 0 : 3));
       rig.run();
+      // A deleted log's hidden writer is waited for until it writes again.
+      for (String log : logs) {
+        write(log);
+      }
+      rig.run();
+      assertThat(rig.promisedNs).as("%s", story).isEqualTo(rig.nowNs - TailRig.DELAY.toNanos());
       check();
     }
   }
@@ -150,20 +159,21 @@ class LogFaultsPropertyTest {
   }
 
   private void check() {
-    Map<String, Boolean> isInTime = new HashMap<>();
+    Set<String> arrived = new HashSet<>();
     for (TailRig.Arrival arrival : rig.arrivals) {
       String key = keyIn(arrival.text());
       assertThat(writtenNs).as("%s", story).containsKey(key);
-      assertThat(isInTime.put(key, arrival.timeNs() > arrival.promisedNs()))
-          .as("%s came twice:%s", key, story)
-          .isNull();
+      assertThat(arrived.add(key)).as("%s came only once:%s", key, story).isTrue();
+      assertThat(arrival.timeNs())
+          .as("%s came before its promise:%s", key, story)
+          .isGreaterThan(arrival.promisedNs());
     }
     assertThat(faults == Faults.ALL || rig.gaps.isEmpty()).as("no gap:%s", story).isTrue();
     writtenNs.forEach((key, timeNs) ->
         assertThat(
-                isInTime.getOrDefault(key, false)
+                arrived.contains(key)
                     || rig.gaps.stream().anyMatch(gap -> gap.has(timeNs)))
-            .as("%s came in time, or is in a gap:%s", key, story)
+            .as("%s came, or is in a gap:%s", key, story)
             .isTrue());
   }
 

@@ -205,13 +205,22 @@ class LogFilesTest {
   }
 
   @Test
-  @KnownBug("N7406")
   void aLogThatIsDeletedUnderItsWriterWhileTheAgentIsDownStaysAGap() throws IOException {
+    losesNoLineOfAHiddenWriter("rm a.log; touch a.log");
+  }
+
+  @Test
+  @KnownBug("N7406")
+  void soDoesOneInWhosePlaceNoFileIsMade() throws IOException {
+    losesNoLineOfAHiddenWriter("rm a.log");
+  }
+
+  private void losesNoLineOfAHiddenWriter(String deletion) throws IOException {
     rig.write("a.log", rig.event(0));
     rig.run();
     rig.close();
     try (OutputStream writer = Files.newOutputStream(rig.logs.resolve("a.log"), APPEND)) {
-      rig.shell("rm a.log; touch a.log");
+      rig.shell(deletion);
       rig.run();
       rig.pass(Duration.ofMinutes(1));
       long writtenNs = rig.nowNs;
@@ -223,6 +232,109 @@ class LogFilesTest {
               rig.promisedNs < writtenNs || rig.gaps.stream().anyMatch(gap -> gap.has(writtenNs)))
           .isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rm shop/a.log", "rm shop/a.log; touch shop/a.log", "rm -r shop"})
+  void aDeletedLogIsReadOnThroughItsWritersDescriptor(String deletion) throws IOException {
+    rig.seesWriters = true;
+    rig.pattern = "*/*.log";
+    rig.write("shop/a.log", rig.event(0));
+    rig.run();
+    rig.close();
+    try (OutputStream writer = Files.newOutputStream(rig.logs.resolve("shop/a.log"), APPEND)) {
+      rig.shell(deletion);
+      for (int key = 1; key <= 3; key++) {
+        writer.write(rig.event(key).getBytes(UTF_8));
+        rig.close();
+        rig.run();
+        rig.pass(Duration.ofMinutes(10));
+        rig.run();
+      }
+    }
+    rig.run();
+
+    assertThat(rig.keys()).containsExactly("1", "2", "3");
+    assertThat(rig.gaps).isEmpty();
+    assertThat(rig.openFiles()).noneMatch(path -> path.toString().endsWith("(deleted)"));
+    assertThat(rig.promisedNs).isEqualTo(rig.nowNs - TailRig.DELAY.toNanos());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeletedFolderDoesNotShowThatItsWriterHasEnded(boolean seesWriters) throws IOException {
+    rig.seesWriters = seesWriters;
+    rig.pattern = "*/*.log";
+    rig.write("shop/a.log", "");
+    rig.run();
+    try (OutputStream _ = Files.newOutputStream(rig.logs.resolve("shop/a.log"), APPEND)) {
+      rig.shell("rm -r shop");
+      rig.run();
+      rig.close();
+    }
+    long endedNs = rig.nowNs;
+    rig.pass(Duration.ofMinutes(1));
+    rig.run();
+
+    assertThat(rig.promisedNs > endedNs).isEqualTo(seesWriters);
+  }
+
+  @Test
+  void theHostsProcessesShowADeletedFile() throws IOException {
+    Path file = rig.logs.resolve("a.log");
+    try (OutputStream _ = Files.newOutputStream(file)) {
+      String inode = String.valueOf(Files.getAttribute(file, "fileKey"));
+      Files.delete(file);
+
+      assertThat(DeletedFiles.ofTheHost().descriptors()).containsKey(inode);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleRotatedLogsThatLeaveAndComeBackAreNoNews(boolean restarts) throws IOException {
+    rig.pattern = "*/*.log";
+    rig.run();
+    rig.write("shop/a.log", "");
+    rig.run();
+    for (int number = 1; number <= 60; number++) {
+      rig.write("shop/a.log", rig.event(number));
+      rig.move("shop/a.log", "shop/a.log." + number);
+      var _ = rig.step();
+    }
+    rig.write("shop/a.log", "");
+    for (int round = 0; round < 2; round++) {
+      rig.run();
+      rig.pass(Duration.ofMinutes(6));
+    }
+    rig.shell("mkdir ../away; mv shop/a.log.* ../away");
+    rig.run();
+    if (restarts) {
+      rig.close();
+    }
+    rig.shell("mv ../away/* shop");
+    rig.write("shop/a.log.1", rig.event(61));
+    rig.run();
+
+    assertThat(rig.keys()).hasSize(61).doesNotHaveDuplicates();
+    assertThat(rig.gaps).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"job/0.log, job", "shop/job.log, shop/job.log"})
+  void aLogThatComesAndGoesWhileTheAgentIsDownIsAGap(String log, String removed)
+      throws IOException {
+    rig.pattern = "*/*.log";
+    rig.write("shop/a.log", "");
+    rig.run();
+    rig.close();
+    long writtenNs = rig.nowNs;
+    rig.write(log, rig.event(1));
+    rig.write("shop/a.log", rig.event(2));
+    rig.shell("rm -r " + removed);
+    rig.run();
+
+    assertThat(rig.gaps).singleElement().matches(gap -> gap.has(writtenNs));
   }
 
   @Test
@@ -373,7 +485,6 @@ class LogFilesTest {
   }
 
   @Test
-  @KnownBug("N7020")
   void aNumberedLogThatStartsBesideABusyOneLosesNoLine() throws IOException {
     rig.write("app.log", "");
     rig.run();
@@ -384,6 +495,25 @@ class LogFilesTest {
     rig.run();
 
     assertThat(rig.keys()).containsExactlyInAnyOrder("1", "2");
+    assertThat(rig.gaps).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "5, true", "0, false"})
+  void aCopyOfALongEndOfALogRepeatsNothing(int ageSeconds, boolean stays) throws IOException {
+    rig.write("app.log", "");
+    rig.run();
+    String padding = "x".repeat(10_000);
+    for (int key = 0; key < 400; key++) {
+      rig.write("app.log", rig.event(key + padding));
+    }
+    while (rig.step()) {}
+    rig.pass(Duration.ofSeconds(ageSeconds));
+    var _ = rig.step();
+    rig.shell("tail -n 399 app.log > app.1.log" + (stays ? "" : "; : > app.log"));
+    rig.run();
+
+    assertThat(rig.keys().size()).isEqualTo(400);
   }
 
   @Test

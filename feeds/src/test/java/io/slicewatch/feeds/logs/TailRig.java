@@ -65,6 +65,10 @@ final class TailRig implements Nodes, AutoCloseable {
   String pattern = "*.log";
   String sourceColumn = TraceOptions.NO_COLUMN;
   boolean isFresh = true;
+
+  /** Whether the relay may inspect the processes that write. Only this one does. */
+  boolean seesWriters;
+
   int mostBytes = RelayBatch.MAX_BYTES;
 
   final Path state;
@@ -114,7 +118,7 @@ final class TailRig implements Nodes, AutoCloseable {
               Duration.ZERO,
               false,
               isFresh);
-      relay = new LogRelay(settings, this, boot, () -> nowNs);
+      relay = new LogRelay(settings, this, boot, this::deletedFiles, () -> nowNs);
     }
     try {
       return relay.step();
@@ -122,6 +126,10 @@ final class TailRig implements Nodes, AutoCloseable {
       close();
       return true;
     }
+  }
+
+  private DeletedFiles deletedFiles() {
+    return DeletedFiles.of(seesWriters ? List.of(Path.of("/proc/self")) : List.of(), seesWriters);
   }
 
   /** Takes a step whose first call hangs while something happens. That may {@link #watch}. */
