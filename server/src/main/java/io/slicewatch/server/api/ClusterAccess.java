@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -271,6 +272,12 @@ public final class ClusterAccess {
    */
   public <T extends Message> T askPrimary(
       int log, Message message, long holdNs, Class<T> replyType) {
+    return askPrimary(log, _ -> true, message, holdNs, replyType);
+  }
+
+  /** The same, but it gives up once the primary is on a node that is not wanted. */
+  <T extends Message> T askPrimary(
+      int log, IntPredicate isWanted, Message message, long holdNs, Class<T> replyType) {
     CompletableFuture<Message> first = new CompletableFuture<>();
     long giveUpNs = System.nanoTime() + holdNs + PRIMARY_PATIENCE.toNanos();
     long pauseNs = FIRST_RESEND_NS;
@@ -278,6 +285,9 @@ public final class ClusterAccess {
     Segment asked = null;
     while (System.nanoTime() - giveUpNs < 0) {
       LogChain chain = mapWithLogs().log(log);
+      if (!isWanted.test(chain.primary().node())) {
+        throw HttpFailure.unavailable("the log has moved to another node");
+      }
       boolean moved = asked == null || asked.epoch() != chain.open().epoch();
       if (moved || System.nanoTime() - resendNs >= 0) {
         pauseNs = moved ? FIRST_RESEND_NS : Math.min(2 * pauseNs, 4 * FIRST_RESEND_NS);

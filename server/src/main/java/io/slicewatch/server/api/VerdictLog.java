@@ -6,11 +6,24 @@ import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.server.http.HttpFailure;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The verdict log, wherever its primary is. Each call blocks, and may fail with a 503. */
 public interface VerdictLog {
   static VerdictLog of(ClusterAccess cluster) {
+    return of(cluster, _ -> true);
+  }
+
+  /**
+   * For work that moves with the primary. It stores a value only while this node is that, so one
+   * that was paused or cut off cannot overwrite its successor's.
+   */
+  static VerdictLog forItsPrimary(ClusterAccess cluster) {
+    return of(cluster, node -> node == cluster.node());
+  }
+
+  private static VerdictLog of(ClusterAccess cluster, IntPredicate mayStoreValues) {
     return new VerdictLog() {
       @Override
       public VerdictMessage.Page read(VerdictMessage.Read read) {
@@ -34,7 +47,8 @@ public interface VerdictLog {
 
       @Override
       public void put(String key, byte @Nullable [] value) {
-        ask(new VerdictMessage.Put(key, value), 0, VerdictMessage.Value.class);
+        Message put = new VerdictMessage.Put(key, value);
+        cluster.askPrimary(LogChain.VERDICTS, mayStoreValues, put, 0, VerdictMessage.Value.class);
       }
 
       @Override

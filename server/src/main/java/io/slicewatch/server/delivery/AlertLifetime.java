@@ -3,8 +3,7 @@ package io.slicewatch.server.delivery;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,9 +42,12 @@ final class AlertLifetime {
 
   private final JsonPoster poster;
   private final List<URI> statusUrls;
-  private long longestWaitSeconds = DEFAULT_INTERVAL_SECONDS;
+  private volatile long longestWaitSeconds = DEFAULT_INTERVAL_SECONDS;
   private int remindersUntilAsking;
-  private boolean hasWarned;
+  private volatile boolean hasWarned;
+
+  /** It is complete when the last question has had its answers. */
+  CompletableFuture<?> asking = CompletableFuture.completedFuture(true);
 
   AlertLifetime(JsonPoster poster, List<URI> statusUrls) {
     this.poster = poster;
@@ -57,7 +59,7 @@ final class AlertLifetime {
   }
 
   /** The age at which an alert may end. Its first reminder may have come just after it fired. */
-  int remindersUntilNotified() throws InterruptedException {
+  int remindersUntilNotified() {
     ask();
     return remindersOfWait() + 2;
   }
@@ -67,37 +69,39 @@ final class AlertLifetime {
   }
 
   /** Hears of a reminder. It asks only while some alert is old enough for the answer to matter. */
-  void reminded(int oldestAge) throws InterruptedException {
+  void reminded(int oldestAge) {
     remindersUntilAsking = Math.max(0, remindersUntilAsking - 1);
     if (oldestAge >= LEAST_REMINDERS - SPARE_REMINDERS) {
       ask();
     }
   }
 
-  private void ask() throws InterruptedException {
+  /** It does not wait, since a page that hangs must hold up no alert. The last answer stands. */
+  private void ask() {
     if (remindersUntilAsking > 0) {
       return;
     }
     remindersUntilAsking = SPARE_REMINDERS;
-    BlockingQueue<String> pages = new LinkedBlockingQueue<>();
-    for (URI url : statusUrls) {
-      var _ = poster.get(url).thenAccept(pages::add);
-    }
-    // Replicas have the same routes, so a dead one is not awaited.
-    String page = "";
-    for (int left = statusUrls.size(); left > 0 && page.isEmpty(); left--) {
-      page = pages.take();
-    }
+    // Replicas have the same routes, so any answer will do.
+    List<CompletableFuture<Boolean>> answers =
+        statusUrls.stream().map(url -> poster.get(url).thenApply(this::read)).toList();
+    asking =
+        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+            .thenRun(() -> {
+              if (answers.stream().noneMatch(CompletableFuture::join) && !hasWarned) {
+                hasWarned = true;
+                LOG.warn(
+                    "Cannot read {}. Keep its group_wait and group_interval under ten minutes",
+                    Destination.shown(statusUrls.getFirst()));
+              }
+            });
+  }
+
+  private boolean read(String page) {
     if (!page.isEmpty()) {
       longestWaitSeconds = longestWaitSeconds(page);
-    } else if (hasWarned) {
-      remindersUntilAsking = LEAST_REMINDERS;
-    } else {
-      hasWarned = true;
-      LOG.warn(
-          "Cannot read {}. Keep its group_wait and group_interval under ten minutes",
-          Destination.shown(statusUrls.getFirst()));
     }
+    return !page.isEmpty();
   }
 
   /** The page leaves out what the top route has by default. That route's lines have two spaces. */

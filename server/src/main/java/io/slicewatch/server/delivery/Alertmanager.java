@@ -14,12 +14,14 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -114,13 +116,17 @@ final class Alertmanager implements Receiver {
   private final String cluster;
   private final String console;
   private final JsonPoster poster;
-  private final AlertLifetime lifetime;
+  final AlertLifetime lifetime;
   private final FiredViolations violations;
   private final Map<String, Alert> firing = new LinkedHashMap<>();
   private final Map<String, Alert> lastOfGroups = new HashMap<>();
   private final Map<String, Alert> savedUp = new HashMap<>();
   private final List<Alert> ending = new ArrayList<>();
-  private Map<String, Alert> troubles = new TreeMap<>();
+  private final Map<String, Alert> troubles = new TreeMap<>();
+
+  /** Those that this node first saw with no leader. Only of those can it see the end. */
+  private final Set<String> troublesOfAStandIn = new HashSet<>();
+
   private int remindersSinceStart;
   private long sentUpTo;
 
@@ -129,8 +135,9 @@ final class Alertmanager implements Receiver {
       VerdictLog log,
       String cluster,
       String console,
-      Predicate<VerdictBatch> isMuted) {
-    this.violations = new FiredViolations(log, destination, isMuted);
+      Predicate<VerdictBatch> isMuted,
+      IntSupplier level) {
+    this.violations = new FiredViolations(log, destination, isMuted, level);
     this.console = console;
     this.cluster = cluster;
     this.poster = new JsonPoster(destination, urlsOf(destination, "alerts"));
@@ -212,7 +219,7 @@ final class Alertmanager implements Receiver {
     }
   }
 
-  private void endResolved() throws InterruptedException {
+  private void endResolved() {
     List<Alert> resolved = firing.values().stream().filter(alert -> alert.isResolved).toList();
     int leastAge = resolved.isEmpty() ? 0 : lifetime.remindersUntilNotified();
     resolved.stream()
@@ -254,6 +261,9 @@ final class Alertmanager implements Receiver {
 
   private boolean endIfFiring(String id) {
     Alert alert = firing.remove(id);
+    if (alert != null && alert.violation != null) {
+      violations.noteOver(VerdictId.parse(id));
+    }
     return alert != null && ending.add(alert);
   }
 
@@ -276,12 +286,32 @@ final class Alertmanager implements Receiver {
 
   @Override
   public void send(List<Trouble> present) throws PostFailure, InterruptedException {
+    tell(present, _ -> true);
+    troublesOfAStandIn.clear();
+  }
+
+  @Override
+  public void standIn(List<Trouble> present) throws PostFailure, InterruptedException {
+    present.stream()
+        .map(Trouble::id)
+        .filter(id -> !troubles.containsKey(id))
+        .forEach(troublesOfAStandIn::add);
+    tell(present, troublesOfAStandIn::contains);
+    troublesOfAStandIn.retainAll(troubles.keySet());
+  }
+
+  private void tell(List<Trouble> present, Predicate<String> mayEnd)
+      throws PostFailure, InterruptedException {
     Map<String, Alert> now = alertsFor(present);
-    List<Alert> over = troubles.values().stream().filter(old -> !now.containsKey(old.id)).toList();
+    List<Alert> over =
+        troubles.values().stream()
+            .filter(old -> !now.containsKey(old.id) && mayEnd.test(old.id))
+            .toList();
     if (!now.isEmpty() || !over.isEmpty()) {
       post(now.values(), over);
     }
-    troubles = now;
+    troubles.values().removeAll(over);
+    troubles.putAll(now);
   }
 
   @Override
@@ -336,6 +366,11 @@ final class Alertmanager implements Receiver {
   }
 
   @Override
+  public boolean isOver(VerdictBatch violation) {
+    return violations.isOver(violation);
+  }
+
+  @Override
   public void sentUpTo(long cursor) {
     sentUpTo = cursor;
   }
@@ -347,6 +382,7 @@ final class Alertmanager implements Receiver {
 
   @Override
   public long settledUpTo(long sent) {
+    violations.store();
     return earliest(firing.values(), earliest(ending, toldUpTo(sent)));
   }
 

@@ -111,7 +111,12 @@ final class Courier implements Runnable {
       if (destination.topic() == Destination.Topic.TROUBLES) {
         carryTroubles(receivers.get());
       } else {
-        carryVerdicts(receivers.get());
+        Receiver receiver = receivers.get();
+        try {
+          carryVerdicts(receiver);
+        } finally {
+          receiver.stepDown();
+        }
       }
     } catch (HttpFailure unavailable) {
       LOG.debug("Delivery to {} waits for the cluster: {}", destination, unavailable.getMessage());
@@ -296,7 +301,9 @@ final class Courier implements Runnable {
       for (VerdictBatch batch = VerdictBatch.withEndings(bytes); batch.next(); ) {
         Verdict model = batch.model();
         Subject subject = heard.subjectOf(model, backlog.cursor());
-        if (subject != null && !subject.followsViolation() && isMuted.test(batch)) {
+        if (subject != null
+ && !subject.followsViolation()
+ && (isMuted.test(batch) || (subject == Subject.VIOLATIONS && receiver.isOver(batch)))) {
           continue;
         }
         any |= subject != null;
@@ -374,10 +381,10 @@ final class Courier implements Runnable {
 
   /** It needs nothing from the verdict log, which may be the very trouble. */
   private void carryTroubles(Receiver receiver) throws InterruptedException {
-    List<Trouble> unsent = null;
+    TroubleWatch.Look unsent = null;
     while (true) {
       TroubleWatch.Look look = troubles.get();
-      unsent = look.reports() ? look.troubles() : unsent;
+      unsent = look.reports() ? look : unsent;
       try {
         if (unsent == null) {
           receiver.othersTellTroubles(look.troubles());
@@ -391,22 +398,27 @@ final class Courier implements Runnable {
         Thread.sleep(SURVEY_EVERY);
       } catch (PostFailure failure) {
         // Only the end of troubles is still true when another node has taken over.
-        unsent = unsent != null && unsent.isEmpty() ? unsent : null;
+        unsent = unsent != null && unsent.troubles().isEmpty() ? unsent : null;
         failed(String.valueOf(failure.getMessage()));
         Thread.sleep(Pacing.backOff(failuresInARow));
       }
     }
   }
 
-  private static void sendAsManyAsFit(List<Trouble> all, Receiver receiver)
+  private static void sendAsManyAsFit(TroubleWatch.Look look, Receiver receiver)
       throws PostFailure, InterruptedException {
+    List<Trouble> all = look.troubles();
     for (int count = all.size(); ; count /= 2) {
       List<Trouble> some = new ArrayList<>(all.subList(0, count));
       if (count < all.size()) {
         some.add(Trouble.of((all.size() - count) + " more troubles", "slicewatch status"));
       }
       try {
-        receiver.send(some);
+        if (look.isWhole()) {
+          receiver.send(some);
+        } else {
+          receiver.standIn(some);
+        }
         return;
       } catch (PostFailure failure) {
         if (count == 0 || !failure.isRefusal()) {

@@ -79,7 +79,7 @@ public final class Couriers {
         () -> requireNonNull(cluster.viewWithRules().services()).clock().nowNs();
     return Thread.ofVirtual()
         .name("resolution-repeater")
-        .start(new ResolutionRepeater(VerdictLog.of(cluster), this::resolvingRules, clusterNs));
+        .start(new ResolutionRepeater(VerdictLog.forItsPrimary(cluster), this::resolvingRules, clusterNs));
   }
 
   private Set<String> resolvingRules() {
@@ -125,7 +125,10 @@ public final class Couriers {
 
   private Running start(Destination destination, String clusterId) {
     TroubleWatch watch = new TroubleWatch(cluster.node());
-    VerdictLog log = VerdictLog.of(cluster);
+    VerdictLog log =
+        destination.topic() == Destination.Topic.TROUBLES
+            ? VerdictLog.of(cluster)
+            : VerdictLog.forItsPrimary(cluster);
     IntSupplier level = () -> cluster.map().level();
     Courier courier =
         new Courier(

@@ -1,5 +1,8 @@
 package io.slicewatch.server.delivery;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.server.api.VerdictLog;
@@ -13,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,9 @@ import org.slf4j.LoggerFactory;
  * <p>A withdrawal has all the labels of its violation's single alert, so a new courier can end that
  * without knowing of it. That would flood Alertmanager after a storm. So while there are groups, it
  * is also stored which violations have single alerts.
+ *
+ * <p>The oldest firing alert holds the cursor, so a new courier also reads later violations whose
+ * alerts are over. Those are stored too, and passed over.
  */
 final class FiredViolations {
   private static final Logger LOG = LoggerFactory.getLogger(FiredViolations.class);
@@ -68,16 +75,19 @@ final class FiredViolations {
   private final Destination destination;
   private final StoredAlerts stored;
   private final Predicate<VerdictBatch> isMuted;
+  private final IntSupplier level;
 
   /** By their keys, oldest first. */
   private final Map<String, Entry> entries = new LinkedHashMap<>();
 
   private final Map<Integer, Integer> ageBySingle = new LinkedHashMap<>();
+  private final Map<Long, Integer> ageByOver = new LinkedHashMap<>();
   private final Map<String, Long> lastWithdrawalByRule = new HashMap<>();
   private @Nullable CompletableFuture<List<GroupedAlert>> search;
   private boolean isStored = true;
 
-  FiredViolations(VerdictLog log, Destination destination, Predicate<VerdictBatch> isMuted) {
+  FiredViolations(VerdictLog log, Destination destination, Predicate<VerdictBatch> isMuted, IntSupplier level) {
+    this.level = level;
     this.isMuted = isMuted;
     this.log = log;
     this.destination = destination;
@@ -86,6 +96,7 @@ final class FiredViolations {
       StoredAlerts.Contents earlier = stored.read();
       earlier.groups().forEach(group -> entries.put(group.key(), new Entry(group, true)));
       earlier.singles().forEach(suffix -> ageBySingle.put(suffix, 0));
+      requireNonNullElse(earlier.over(), List.<Long>of()).forEach(id -> ageByOver.put(id, 0));
     }
   }
 
@@ -108,6 +119,16 @@ final class FiredViolations {
     return ageBySingle.containsKey(suffixOf(violation));
   }
 
+  /** Notes that a violation's own alert is ended before its time. */
+  void noteOver(VerdictId violation) {
+    ageByOver.put(violation.low(), 0);
+    isStored &= level.getAsInt() < Release.FOURTH_LEVEL;
+  }
+
+  boolean isOver(VerdictBatch violation) {
+    return !ageByOver.isEmpty() && ageByOver.containsKey(violation.idLow());
+  }
+
   private static int suffixOf(VerdictId id) {
     return (int) id.low() & 0xFF_FFFF;
   }
@@ -120,18 +141,26 @@ final class FiredViolations {
   /** Forgets the alerts that Alertmanager has ended by itself. */
   void reminded(int lifetime) {
     int mostAge = lifetime + REMINDERS_TO_RESOLVE;
-    ageBySingle.replaceAll((_, age) -> age + 1);
-    ageBySingle.values().removeIf(age -> age >= mostAge);
+    var _ = growOlder(ageBySingle, mostAge);
+    isStored &= !(growOlder(ageByOver, mostAge) && ageByOver.isEmpty());
     boolean hasForgotten = entries.values().removeIf(entry -> ++entry.age >= mostAge);
     isStored &= !(hasForgotten && entries.isEmpty());
     store();
   }
 
-  private void store() {
+  /** Tells whether any has become too old, and is forgotten. */
+  private static boolean growOlder(Map<?, Integer> ages, int mostAge) {
+    ages.replaceAll((_, age) -> age + 1);
+    return ages.values().removeIf(age -> age >= mostAge);
+  }
+
+  void store() {
     if (!isStored) {
       List<GroupedAlert> groups = entries.values().stream().map(Entry::group).toList();
-      List<Integer> singles = List.copyOf(ageBySingle.keySet());
-      isStored = stored.write(new StoredAlerts.Contents(groups, singles));
+      List<Integer> singles = groups.isEmpty() ? List.of() : List.copyOf(ageBySingle.keySet());
+      boolean hasOver = !ageByOver.isEmpty() && level.getAsInt() >= Release.FOURTH_LEVEL;
+      List<Long> over = hasOver ? List.copyOf(ageByOver.keySet()) : null;
+      isStored = stored.write(new StoredAlerts.Contents(groups, singles, over));
     }
   }
 
@@ -170,7 +199,10 @@ final class FiredViolations {
         entries.values().stream().filter(entry -> !entry.isInherited && hasNews(entry)).toList();
     if (!due.isEmpty()) {
       due.forEach(entry -> entry.searchedFor = lastWithdrawal(entry));
-      WithdrawalSearch next = new WithdrawalSearch(log, destination, singles.get(), isMuted);
+      Set<Long> over = Set.copyOf(ageByOver.keySet());
+      WithdrawalSearch next =
+          new WithdrawalSearch(
+              log, destination, singles.get(), isMuted.or(batch -> over.contains(batch.idLow())));
       List<WithdrawalSearch.Findings> groups = due.stream().map(entry -> entry.findings).toList();
       search =
           CompletableFuture.supplyAsync(

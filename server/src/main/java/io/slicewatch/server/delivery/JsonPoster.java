@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Posts JSON to every URL of a destination at once. It follows no redirect. */
 final class JsonPoster {
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  static final Duration PATIENCE = Duration.ofSeconds(10);
 
   private static final long MOST_PAGE_BYTES = 2 << 20;
 

@@ -127,6 +127,12 @@ final class PagedViolations {
     return alerts.containsKey(violation);
   }
 
+  /** Whether twice as many could be open, so that other rules' first alerts push none out. */
+  boolean hasRoom() {
+    return alerts.values().stream().filter(alert -> alert.told != Action.RESOLVE).count()
+        < MOST_ALERTS / 2;
+  }
+
   boolean needsTrigger(VerdictId violation) {
     Alert alert = alerts.get(violation);
     return alert == null || alert.needsTrigger;
@@ -217,6 +223,18 @@ final class PagedViolations {
       alert.needsTrigger &= action != Action.TRIGGER;
       isStored = false;
     }
+  }
+
+  /** How an alert has ended, if it is known and has. */
+  @Nullable Action endingOf(VerdictId violation) {
+    Alert alert = alerts.get(violation);
+    return alert == null || alert.wanted == Action.TRIGGER ? null : alert.wanted;
+  }
+
+  /** Stores all in any case, which fails if another node has taken over. */
+  void confirm() {
+    isStored = false;
+    store();
   }
 
   /** Fails with a 503 if the log cannot be reached. */

@@ -7,6 +7,7 @@ import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.delivery.PagedViolations.Action;
 import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.HttpFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,14 +34,24 @@ import org.jspecify.annotations.Nullable;
  * alert's key is made from its verdicts, so a call may be repeated, by any courier.
  *
  * <p>Endings, suspects and mass loss are put off, and told a few at a time between notifications.
- * So a violation waits for few of their calls, however many there are.
+ * So are a rule's later violations, if many rules fail at once. So a violation waits for few of
+ * their calls, however many there are.
+ *
+ * <p>A trigger opens a resolved alert again, and a courier that was paused may make one after its
+ * successor has resolved that. So each is made only after the log has shown that this courier still
+ * serves, and the last is checked when it steps down. An ending is stored before it is told.
  */
 final class PagerDuty implements Receiver {
   private static final int SINGLES_AT_ONCE = 10;
   private static final Duration BETWEEN_SINGLES = Duration.ofSeconds(30);
   private static final long GROUP_NS = Duration.ofMinutes(10).toNanos();
   private static final int PUT_OFF_CALLS_A_TURN = 2;
+
+  /** They take over a day. */
+  private static final int MOST_TRIES_TO_END_AGAIN = 10_000;
+
   private static final int MOST_TROUBLES = 20;
+  private static final String STAND_INS_KEY = "trouble-no-leader";
   private static final int SUMMARY_CHARS = 1024;
   private static final int MOST_EXAMPLES = 10;
   private static final Set<String> SEVERITIES = Set.of("critical", "error", "warning", "info");
@@ -67,6 +79,7 @@ final class PagerDuty implements Receiver {
   }
 
   private final Destination destination;
+  private final Supplier<PagedViolations> stored;
   private final String cluster;
   private final String console;
   private final JsonPoster poster;
@@ -78,10 +91,15 @@ final class PagerDuty implements Receiver {
 
   private final PagedViolations paged;
 
-  /** The suspects and mass loss that have been put off, by subject and rule, in turn. */
-  private final SequencedMap<String, Shared> doubts = new LinkedHashMap<>();
+  /** What has been put off, in turn: doubts by subject and rule, and violations one by one. */
+  private final SequencedMap<String, Shared> putOff = new LinkedHashMap<>();
 
-  private boolean isTurnOfDoubts;
+  private boolean isTurnOfTriggers;
+
+  /** The last violation that was triggered, and whether that call may still be on its way. */
+  private @Nullable VerdictId lastTriggered;
+
+  private boolean isTriggering;
 
   /** The last notification, and the keys of its shared alerts that a retry need not repeat. */
   private @Nullable Notification last;
@@ -93,10 +111,16 @@ final class PagerDuty implements Receiver {
 
   private final Set<String> toldTroubles = new HashSet<>();
 
+  /** The troubles that this node has told as a stand-in, and whether any node may have told some. */
+  private List<String> toldAsAStandIn = List.of();
+
+  private boolean mayHaveStandIn = true;
+
   PagerDuty(
       Destination destination, VerdictLog log, String cluster, String console, IntSupplier level) {
     this.destination = destination;
-    this.paged = new PagedViolations(log, destination.name(), level);
+    this.stored = () -> new PagedViolations(log, destination.name(), level);
+    this.paged = stored.get();
     this.cluster = cluster;
     this.console = console;
     this.poster = new JsonPoster(destination, destination.urls());
@@ -105,6 +129,34 @@ final class PagerDuty implements Receiver {
   @Override
   public void takeOver() {
     paged.load();
+  }
+
+  @Override
+  public void stepDown() {
+    VerdictId violation = lastTriggered;
+    if (violation != null) {
+      Duration wait = isTriggering ? JsonPoster.PATIENCE : Duration.ZERO;
+      Thread.startVirtualThread(() -> endAgainIfOver(violation, wait));
+    }
+  }
+
+  private void endAgainIfOver(VerdictId violation, Duration firstWait) {
+    for (int failures = 0; failures < MOST_TRIES_TO_END_AGAIN; ) {
+      try {
+        Thread.sleep(failures == 0 ? firstWait : Pacing.backOff(failures));
+        PagedViolations successors = stored.get();
+        successors.load();
+        Action ending = successors.endingOf(violation);
+        if (ending != null) {
+          postAtOnce(ending, violation.toString(), Map.of());
+        }
+        return;
+      } catch (HttpFailure | PostFailure away) {
+        failures++;
+      } catch (InterruptedException stopped) {
+        return;
+      }
+    }
   }
 
   @Override
@@ -129,7 +181,7 @@ final class PagerDuty implements Receiver {
     }
     Subject subject = notification.subject();
     // With many rules at once, each gets its first page before any gets its tenth.
-    int mostSingles = Math.max(1, 2 * SINGLES_AT_ONCE / Math.max(1, notification.groups().size()));
+    int mostAtOnce = Math.max(1, 2 * SINGLES_AT_ONCE / Math.max(1, notification.groups().size()));
     for (Notification.Group group : notification.groups()) {
       if (subject == Subject.SUSPECTS || subject == Subject.MASS_LOSS) {
         List<Verdict> examples =
@@ -139,16 +191,16 @@ final class PagerDuty implements Receiver {
                 .toList()
                 .reversed();
         Shared shared = new Shared(subject, notification.from(), group.count(), examples);
-        doubts.merge(subject + " " + group.rule().name(), shared, Shared::and);
+        putOff.merge(subject + " " + group.rule().name(), shared, Shared::and);
       } else if (!subject.followsViolation()) {
-        triggerFor(notification, group, mostSingles);
+        triggerFor(notification, group, mostAtOnce);
       }
     }
   }
 
   @Override
   public boolean hasPutOffCalls() {
-    return !doubts.isEmpty() || paged.due() != null;
+    return !putOff.isEmpty() || paged.due() != null;
   }
 
   /** A call that fails goes to the back, so that it keeps no other from being made. */
@@ -156,15 +208,21 @@ final class PagerDuty implements Receiver {
   public void makePutOffCalls() throws PostFailure, InterruptedException {
     for (int made = 0; made < PUT_OFF_CALLS_A_TURN && hasPutOffCalls(); made++) {
       PagedViolations.Due due = paged.due();
-      isTurnOfDoubts = !isTurnOfDoubts;
-      if (due == null || (isTurnOfDoubts && !doubts.isEmpty())) {
-        Map.Entry<String, Shared> first = doubts.firstEntry();
-        doubts.putLast(first.getKey(), first.getValue());
-        trigger(alertFor(first.getValue()));
-        doubts.remove(first.getKey());
+      isTurnOfTriggers = !isTurnOfTriggers;
+      if (due == null || (isTurnOfTriggers && !putOff.isEmpty())) {
+        Map.Entry<String, Shared> first = putOff.firstEntry();
+        putOff.putLast(first.getKey(), first.getValue());
+        Shared next = first.getValue();
+        if (next.subject == Subject.VIOLATIONS) {
+          triggerSingle(next.examples.getFirst(), next.from);
+        } else {
+          trigger(alertFor(next));
+        }
+        putOff.remove(first.getKey());
       } else {
         paged.tried(due.violation());
-        post(due.action(), due.violation().toString(), Map.of());
+        paged.store();
+        post(due.action(), due.violation().toString());
         paged.told(due.violation(), due.action());
       }
     }
@@ -172,7 +230,7 @@ final class PagerDuty implements Receiver {
 
   @Override
   public long toldUpTo(long sent) {
-    return doubts.values().stream().mapToLong(Shared::from).reduce(sent, Math::min);
+    return putOff.values().stream().mapToLong(Shared::from).reduce(sent, Math::min);
   }
 
   @Override
@@ -182,29 +240,45 @@ final class PagerDuty implements Receiver {
     return toldUpTo(sent);
   }
 
-  private void triggerFor(Notification notification, Notification.Group group, int mostSingles)
+  private void triggerFor(Notification notification, Notification.Group group, int mostAtOnce)
       throws PostFailure, InterruptedException {
     Subject subject = notification.subject();
     List<Verdict> singles = new ArrayList<>();
     List<Verdict> others = new ArrayList<>();
     for (Verdict verdict : group.verdicts()) {
+      boolean hasRoom = singles.size() < mostAtOnce || paged.hasRoom();
       boolean isSingle =
           subject == Subject.VIOLATIONS
-              && (paged.has(verdict.id()) || (singles.size() < mostSingles && admit(verdict)));
+              && (paged.has(verdict.id()) || (hasRoom && admit(verdict)));
       (isSingle ? singles : others).add(verdict);
     }
-    paged.store();
-    for (Verdict violation : singles) {
-      VerdictId id = violation.id();
-      if (paged.needsTrigger(id)) {
-        trigger(single(violation, notification.from()));
-        paged.told(id, Action.TRIGGER);
+    for (int index = 0; index < singles.size(); index++) {
+      Verdict violation = singles.get(index);
+      if (index < mostAtOnce) {
+        triggerSingle(violation, notification.from());
+      } else {
+        List<Verdict> alone = List.of(violation.withoutEvidence());
+        putOff.putIfAbsent(
+            violation.id().toString(), new Shared(subject, notification.from(), 1, alone));
       }
     }
     if (group.count() > singles.size()) {
       List<Verdict> examples = others.isEmpty() ? singles : others;
       long count = group.count() - singles.size();
       triggerOnce(alertFor(new Shared(subject, notification.from(), count, examples)));
+    }
+  }
+
+  private void triggerSingle(Verdict violation, long from)
+      throws PostFailure, InterruptedException {
+    if (paged.needsTrigger(violation.id())) {
+      calls.awaitTurn();
+      paged.confirm();
+      lastTriggered = violation.id();
+      isTriggering = true;
+      triggerAtOnce(single(violation, from));
+      isTriggering = false;
+      paged.told(violation.id(), Action.TRIGGER);
     }
   }
 
@@ -307,11 +381,38 @@ final class PagerDuty implements Receiver {
     }
     for (String id : List.copyOf(openTroubles)) {
       if (!present.contains(id)) {
-        post(Action.RESOLVE, "trouble-" + id, Map.of());
+        post(Action.RESOLVE, "trouble-" + id);
         openTroubles.remove(id);
         toldTroubles.remove(id);
+        // That may have been a node that was cut off, and then ended with its alert open.
+        mayHaveStandIn = true;
       }
     }
+    if (mayHaveStandIn) {
+      endStandInsAlert();
+    }
+  }
+
+  /** All stand-ins share one alert, so that a leader can end it without having heard from them. */
+  @Override
+  public void standIn(List<Trouble> all) throws PostFailure, InterruptedException {
+    List<String> ids = all.stream().map(Trouble::id).toList();
+    if (all.isEmpty()) {
+      endStandInsAlert();
+    } else if (!ids.equals(toldAsAStandIn)) {
+      mayHaveStandIn = true;
+      List<String> texts = listed(all).stream().map(Trouble::summary).toList();
+      String summary = "A node of Slicewatch has no leader: " + String.join("; ", texts);
+      Map<String, ?> details = Map.of("troubles", texts, "command", "slicewatch status");
+      trigger(new Trigger(STAND_INS_KEY, payload(summary, "error", details), "cluster", ""));
+      toldAsAStandIn = ids;
+    }
+  }
+
+  private void endStandInsAlert() throws PostFailure, InterruptedException {
+    post(Action.RESOLVE, STAND_INS_KEY);
+    toldAsAStandIn = List.of();
+    mayHaveStandIn = false;
   }
 
   private static List<Trouble> listed(List<Trouble> all) {
@@ -326,6 +427,8 @@ final class PagerDuty implements Receiver {
   @Override
   public void othersTellTroubles(List<Trouble> present) {
     toldTroubles.clear();
+    toldAsAStandIn = List.of();
+    mayHaveStandIn = true;
     listed(present).forEach(trouble -> openTroubles.addLast(trouble.id()));
     while (openTroubles.size() > 2 * MOST_TROUBLES) {
       openTroubles.removeFirst();
@@ -345,25 +448,34 @@ final class PagerDuty implements Receiver {
   }
 
   private void trigger(Trigger alert) throws PostFailure, InterruptedException {
+    calls.awaitTurn();
+    triggerAtOnce(alert);
+  }
+
+  private void triggerAtOnce(Trigger alert) throws PostFailure, InterruptedException {
     List<Map<String, String>> links =
         alert.runbook.isEmpty()
             ? List.of()
             : List.of(Map.of("href", alert.runbook, "text", "Runbook"));
     String page = AlertText.link(console, alert.page);
-    post(
+    postAtOnce(
         Action.TRIGGER,
         alert.key,
         Map.of(
             "payload", alert.payload, "client", "Slicewatch", "client_url", page, "links", links));
   }
 
-  private void post(Action action, String key, Map<String, Object> more)
+  private void post(Action ending, String key) throws PostFailure, InterruptedException {
+    calls.awaitTurn();
+    postAtOnce(ending, key, Map.of());
+  }
+
+  private void postAtOnce(Action action, String key, Map<String, Object> more)
       throws PostFailure, InterruptedException {
     Map<String, Object> event = new TreeMap<>(more);
     event.put("routing_key", Objects.requireNonNull(destination.secret()));
     event.put("event_action", action.name().toLowerCase(Locale.ROOT));
     event.put("dedup_key", cluster + "-" + key);
-    calls.awaitTurn();
     try {
       poster.post(Map.of(), Answer.JSON.writeValueAsBytes(event));
     } catch (PostFailure failure) {

@@ -20,7 +20,7 @@ interface Receiver {
       IntSupplier level) {
     return switch (destination.kind()) {
       case WEBHOOK -> new Webhook(destination, cluster, System::nanoTime);
-      case ALERTMANAGER -> new Alertmanager(destination, log, cluster, console, isMuted);
+      case ALERTMANAGER -> new Alertmanager(destination, log, cluster, console, isMuted, level);
       case SLACK -> new Slack(destination, console);
       case PAGERDUTY -> new PagerDuty(destination, log, cluster, console, level);
     };
@@ -29,10 +29,23 @@ interface Receiver {
   /** Reads what the last courier has left in the verdict log, before any verdict is given. */
   default void takeOver() {}
 
+  /** Gets no more verdicts, and another courier may have been at work for a while. Does not block. */
+  default void stepDown() {}
+
+  /** Whether a violation that is read again has had its alert, and that has been ended. */
+  default boolean isOver(VerdictBatch violation) {
+    return false;
+  }
+
   void send(Notification notification) throws PostFailure, InterruptedException;
 
   /** Tells it all the present troubles, every few seconds, whether or not they have changed. */
   void send(List<Trouble> troubles) throws PostFailure, InterruptedException;
+
+  /** Tells it the troubles that a node with no leader sees. Any other may still last. */
+  default void standIn(List<Trouble> troubles) throws PostFailure, InterruptedException {
+    send(troubles);
+  }
 
   /** Sends something that is plainly a test. */
   void test() throws PostFailure, InterruptedException;

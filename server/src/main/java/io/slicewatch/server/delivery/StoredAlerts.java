@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A destination's alerts of violations, kept in the verdict log for its next courier as deflated
@@ -21,8 +22,12 @@ final class StoredAlerts {
    * What may be firing, oldest first.
    *
    * @param singles the last 24 bits of the IDs of violations that have alerts of their own
+   * @param over the last 64 bits of those whose alerts were ended. Null below the fourth level
    */
-  record Contents(List<GroupedAlert> groups, List<Integer> singles) {}
+  record Contents(
+      List<GroupedAlert> groups,
+      List<Integer> singles,
+      @Nullable List<Long> over) {}
 
   private final VerdictLog log;
   private final String key;
@@ -39,25 +44,28 @@ final class StoredAlerts {
   Contents read() {
     byte[] value = log.get(key);
     if (value == null) {
-      return new Contents(List.of(), List.of());
+      return new Contents(List.of(), List.of(), null);
     }
     InflaterInputStream json = new InflaterInputStream(new ByteArrayInputStream(value));
     return Answer.JSON.readValue(json, Contents.class);
   }
 
   /**
-   * Stores as many of the newest as fit, or nothing if there is no group. Returns false if the log
+   * Stores as many of the newest as fit, or nothing if there is no group and none is over. Returns false if the log
    * cannot be reached.
    */
   boolean write(Contents all) {
     Contents kept = all;
     byte[] value = deflated(kept);
     while (value.length > MAX_BYTES) {
-      kept = new Contents(withoutOldest(kept.groups), withoutOldest(kept.singles));
+      kept =
+          kept.over == null || kept.over.isEmpty()
+              ? new Contents(withoutOldest(kept.groups), withoutOldest(kept.singles), null)
+              : new Contents(kept.groups, kept.singles, withoutOldest(kept.over));
       value = deflated(kept);
     }
     try {
-      log.put(key, all.groups.isEmpty() ? null : value);
+      log.put(key, all.groups.isEmpty() && all.over == null ? null : value);
       return true;
     } catch (HttpFailure unavailable) {
       return false;

@@ -22,8 +22,9 @@ final class TroubleWatch {
    * The present troubles.
    *
    * @param reports false if another node leads the controller, and this has no more to say
+   * @param isWhole false if this node has no leader, and so cannot tell that a trouble has ended
    */
-  record Look(List<Trouble> troubles, boolean reports) {}
+  record Look(List<Trouble> troubles, boolean reports, boolean isWhole) {}
 
   private final int node;
   private final Map<String, Long> firstSeenNanos = new HashMap<>();
@@ -77,17 +78,17 @@ final class TroubleWatch {
         standsIn = true;
         hasStoodIn = true;
       }
-      return new Look(present, !present.isEmpty());
+      return new Look(present, !present.isEmpty(), false);
     }
     ledSinceNanos = ledSinceNanos == null ? nowNanos : ledSinceNanos;
     // Until then its list lacks what it could not see, and would tell a webhook that all is well.
     boolean reports = standsIn && nowNanos - ledSinceNanos >= PATIENCE.toNanos();
     standsIn &= nowNanos - ledSinceNanos < HANDING_BACK.toNanos();
-    return new Look(present, reports || leader == node);
+    return new Look(present, reports || leader == node, true);
   }
 
   private Look lastLook() {
-    Look last = new Look(List.of(), standsIn);
+    Look last = new Look(List.of(), standsIn, false);
     standsIn = false;
     return last;
   }

@@ -31,6 +31,7 @@ class AlertmanagerTest {
   private final Map<JsonNode, JsonNode> notified = new ConcurrentHashMap<>();
   private final Set<String> resolved = ConcurrentHashMap.newKeySet();
   private final Set<JsonNode> firing = ConcurrentHashMap.newKeySet();
+  private final Set<String> everFired = ConcurrentHashMap.newKeySet();
   private final MemoryLog log = new MemoryLog();
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -64,6 +65,7 @@ class AlertmanagerTest {
               firing.remove(alert.path("labels"));
             } else {
               firing.add(alert.path("labels"));
+              everFired.add(alert.at("/labels/id").asString());
             }
           }
           exchange.sendResponseHeaders(200, -1);
@@ -87,7 +89,7 @@ class AlertmanagerTest {
       send("grave", number, number + 1);
     }
     assertThat(receiver.toldUpTo(9999)).isLessThan(2400);
-    receiver.remind();
+    remind();
 
     assertThat(counts("grave")).containsExactly(1L, 1L, 1L, 1L, 1L);
     assertThat(counts("noisy").stream().mapToLong(count -> count).sum()).isEqualTo(2400);
@@ -117,11 +119,11 @@ class AlertmanagerTest {
         });
     send("rule", 0, 1);
     for (int sent = 1; sent < reminders; sent++) {
-      receiver.remind();
+      remind();
     }
     assertThat(receiver.settledUpTo(1)).isZero();
 
-    receiver.remind();
+    remind();
     assertThat(receiver.settledUpTo(1)).isOne();
   }
 
@@ -152,7 +154,7 @@ class AlertmanagerTest {
     send("rule", 0, 2);
 
     receiver.withdrawn(withdrawalOf(1), 2);
-    receiver.remind();
+    remind();
 
     assertThat(resolved).containsExactly(new VerdictId(1, 1).toString());
   }
@@ -163,7 +165,7 @@ class AlertmanagerTest {
     receiver = newReceiver();
 
     receiver.withdrawn(withdrawalOf(1), 2);
-    receiver.remind();
+    remind();
 
     assertThat(resolved).containsExactly(new VerdictId(1, 1).toString());
     assertThat(notified).as("one set of labels").hasSize(1);
@@ -172,7 +174,7 @@ class AlertmanagerTest {
   @Test
   void aGroupEndsWithItsLastViolationThoughSingleAlertsAndOtherGroupsStand() throws Exception {
     storeAndSend(0, 30);
-    receiver.remind();
+    remind();
     storeAndSend(30, 60);
 
     withdraw(IntStream.range(10, 60).filter(number -> number != 45));
@@ -195,7 +197,7 @@ class AlertmanagerTest {
   @Test
   void soDoesOneThatIsTooLargeToRememberThoughASearchFails() throws Exception {
     storeAndSend(0, 40_000);
-    receiver.remind();
+    remind();
     storeAndSend(40_000, 40_020);
     log.crashesLeft.set(1);
 
@@ -211,7 +213,7 @@ class AlertmanagerTest {
       IntStream.range((int) log.end(), until).mapToObj(CourierTest::violation).forEach(log::store);
       receiver = newReceiver();
       send("rule", 0, until);
-      receiver.remind();
+      remind();
     }
     assertThat(firingGroups()).containsExactly(30, 40, 50);
 
@@ -242,7 +244,7 @@ class AlertmanagerTest {
     receiver = newReceiver();
 
     withdraw(IntStream.of(15));
-    receiver.remind();
+    remind();
 
     assertThat(firingGroups()).containsExactly(30);
   }
@@ -259,6 +261,17 @@ class AlertmanagerTest {
   }
 
   @Test
+  void oneWithNoLeaderEndsOnlyItsOwn() throws Exception {
+    Trouble own = Trouble.of("no leader", null);
+    receiver.othersTellTroubles(List.of(Trouble.of("a source is silent", "slicewatch sources")));
+
+    receiver.standIn(List.of(own));
+    receiver.standIn(List.of());
+
+    assertThat(resolved).containsExactly(own.id());
+  }
+
+  @Test
   void anEndingResolvesItsViolationsAlertAndNoOther() throws PostFailure, InterruptedException {
     storeAndSend(0, 3);
     List<Verdict> endings =
@@ -270,8 +283,8 @@ class AlertmanagerTest {
         new Notification(
             Subject.ENDINGS, 3, 4, List.of(new Notification.Group(2, endings)), List.of()));
     assertThat(resolved).containsExactly(CourierTest.violation(2).id().toString());
-    receiver.remind();
-    receiver.remind();
+    remind();
+    remind();
 
     assertThat(resolved)
         .containsExactlyInAnyOrder(
@@ -285,12 +298,10 @@ class AlertmanagerTest {
 
     receiver.ended(Verdicts.acknowledgement(CourierTest.violation(2), 9, "ann", "seen"));
     receiver.ended(CourierTest.resolutionOf(CourierTest.violation(0)));
-    receiver.remind();
-    receiver.remind();
+    remind();
+    remind();
 
-    assertThat(firing)
-        .extracting(labels -> labels.path("id").asString())
-        .containsExactly(CourierTest.violation(1).id().toString());
+    assertThat(firingViolations()).containsExactly(idOf(1));
   }
 
   @Test
@@ -302,12 +313,69 @@ class AlertmanagerTest {
 
     receiver.send(new Notification(Subject.ENDINGS, 1, 2, List.of(group), List.of()));
     for (int reminder = 0; reminder < 31; reminder++) {
-      receiver.remind();
+      remind();
     }
     assertThat(resolved).isEmpty();
 
-    receiver.remind();
+    remind();
     assertThat(resolved).hasSize(1);
+  }
+
+  @Test
+  void aStatusPageThatHangsHoldsUpNoAlert() throws Exception {
+    server.createContext("/api/v2/status", _ -> {});
+    storeAndSend(0, 1);
+    receiver.ended(CourierTest.resolutionOf(CourierTest.violation(0)));
+
+    receiver.remind();
+    storeAndSend(1, 2);
+
+    assertThat(firing).hasSize(2);
+    assertThat(((Alertmanager) receiver).lifetime.asking).isNotDone();
+  }
+
+  @Test
+  void theNextCourierDoesNotFireWhatIsOver() throws Exception {
+    storeAndSend(0, 4);
+    List<Verdict> endings =
+        List.of(
+            CourierTest.resolutionOf(CourierTest.violation(1)),
+            Verdicts.acknowledgement(CourierTest.violation(2), 9, "ann", "seen"));
+    endings.forEach(log::store);
+    endings.forEach(receiver::ended);
+    withdraw(IntStream.of(3));
+    remind();
+    remind();
+    assertThat(firingViolations()).containsExactly(idOf(0));
+    assertThat(receiver.settledUpTo(log.end())).isZero();
+
+    log.store(CourierTest.violation(4));
+    Destination to = CourierTest.destination("alertmanager", server, "");
+    everFired.clear();
+    Thread courier = CourierTest.start(log, to, this::newReceiver);
+    try {
+      while (!everFired.contains(idOf(4))) {
+        Thread.sleep(10);
+      }
+    } finally {
+      courier.interrupt();
+    }
+
+    assertThat(everFired).contains(idOf(0)).doesNotContain(idOf(1), idOf(2), idOf(3));
+  }
+
+  private static String idOf(int number) {
+    return CourierTest.violation(number).id().toString();
+  }
+
+  private List<String> firingViolations() {
+    return firing.stream().map(labels -> labels.path("id").asString()).toList();
+  }
+
+  /** A courier reminds every ten seconds, by when the status page has been read. */
+  private void remind() throws PostFailure, InterruptedException {
+    receiver.remind();
+    ((Alertmanager) receiver).lifetime.asking.join();
   }
 
   private static Verdict withdrawalOf(int number) {
@@ -331,9 +399,9 @@ class AlertmanagerTest {
   private void remindUntilGroupsAre(Integer... untils) throws PostFailure, InterruptedException {
     for (long pauseMs = 10; firingGroups().size() > untils.length; pauseMs *= 2) {
       Thread.sleep(pauseMs);
-      receiver.remind();
+      remind();
     }
-    receiver.remind();
+    remind();
     assertThat(firingGroups()).containsExactly(untils);
   }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -384,6 +385,18 @@ class CourierTest {
     return Answer.JSON.readValue(stored, Destination.class);
   }
 
+  /** Starts a courier of verdicts. */
+  static Thread start(MemoryLog log, Destination to, Supplier<Receiver> receivers) {
+    return Thread.startVirtualThread(
+        new Courier(
+            log,
+            to,
+            new RefusedVerdicts(log, to.name(), () -> true),
+            receivers,
+            () -> new TroubleWatch.Look(List.of(), false, true),
+            _ -> false));
+  }
+
   private void start(String kind, String more) {
     Destination to = destination(kind, receiver, more);
     couriers.add(
@@ -400,7 +413,7 @@ class CourierTest {
                         "http://127.0.0.1",
                         _ -> false,
                         () -> Release.FOURTH_LEVEL),
-                () -> new TroubleWatch.Look(troubles, true),
+                () -> new TroubleWatch.Look(troubles, true, true),
                 _ -> false)));
   }
 

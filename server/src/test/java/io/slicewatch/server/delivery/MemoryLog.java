@@ -6,6 +6,7 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.server.api.VerdictLog;
+import io.slicewatch.server.http.HttpFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +29,9 @@ public final class MemoryLog implements VerdictLog {
 
   /** Stores wait until this is complete. */
   volatile CompletableFuture<Boolean> away = CompletableFuture.completedFuture(true);
+
+  /** Stands for a node that is no longer the primary. */
+  volatile boolean refusesValues;
 
   volatile long firstKept;
   volatile long lostEnd;
@@ -83,6 +87,9 @@ public final class MemoryLog implements VerdictLog {
   @Override
   public void put(String key, byte @Nullable [] value) {
     away.join();
+    if (refusesValues) {
+      throw HttpFailure.unavailable("the log has moved");
+    }
     values.compute(key, (_, _) -> value);
   }
 }

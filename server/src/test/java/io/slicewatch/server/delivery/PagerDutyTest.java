@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.cluster.map.Release;
+import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
@@ -15,8 +16,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -109,6 +114,54 @@ class PagerDutyTest {
   }
 
   @Test
+  void alsoThoseThatAreStoredAfterIt() throws Exception {
+    Set<String> rules = Set.of("r");
+    ResolutionRepeater repeater = new ResolutionRepeater(log, () -> rules, () -> 0);
+    repeater.step(rules);
+    Verdict resolution = Steps.resolution("r", "k", 5, 2);
+    Verdict[] violations = {Steps.violation("r", "k", 3, 1), Steps.violation("r", "k", 9, 3)};
+    log.store(resolution);
+    send(Subject.ENDINGS, resolution);
+    log.store(violations);
+    send(Subject.VIOLATIONS, violations);
+
+    repeater.step(rules);
+    for (VerdictBatch repeats = VerdictBatch.withEndings(log.batches.get(2)); repeats.next(); ) {
+      send(Subject.ENDINGS, repeats.verdict());
+    }
+
+    assertThat(open).containsOnlyKeys("c-" + violations[1].id());
+  }
+
+  @Test
+  void eachOfThreeRulesGetsTenAlertsAndNoLaterViolationWaitsForAll() throws Exception {
+    List<Notification.Group> groups =
+        IntStream.range(0, 3)
+            .mapToObj(rule ->
+                new Notification.Group(
+                    10,
+                    IntStream.range(0, 10)
+                        .mapToObj(number -> violation("rule" + rule, 10 * rule + number))
+                        .toList()))
+            .toList();
+
+    pager.send(new Notification(Subject.VIOLATIONS, 0, 1, groups, List.of()));
+    pager.send(notification(Subject.VIOLATIONS, violation("urgent", 30)));
+    assertThat(open).hasSize(19).containsKey(keyOf(30));
+    assertThat(pager.settledUpTo(7)).as("the others hold the cursor").isZero();
+    pager.ended(resolutionOf(violation("rule2", 29)));
+    makePutOffCalls();
+
+    assertThat(open)
+        .containsOnlyKeys(
+            IntStream.rangeClosed(0, 30)
+                .filter(number -> number != 29)
+                .mapToObj(PagerDutyTest::keyOf)
+                .toList());
+    assertThat(pager.settledUpTo(7)).isEqualTo(7);
+  }
+
+  @Test
   void andOnlyTheEarlierStepsOfItsOwnInstant() throws Exception {
     Verdict[] violations = {Steps.violation("r", "k", 5, 1), Steps.violation("r", "k", 5, 3)};
     log.store(violations);
@@ -148,14 +201,8 @@ class PagerDutyTest {
 
   private Thread startCourier() {
     Destination to = CourierTest.destination("pagerduty", service.server, ",\"endings\":true");
-    return Thread.startVirtualThread(
-        new Courier(
-            log,
-            to,
-            new RefusedVerdicts(log, to.name(), () -> true),
-            () -> Receiver.of(to, log, "c", "http://127.0.0.1", _ -> false, () -> level),
-            () -> new TroubleWatch.Look(List.of(), false),
-            _ -> false));
+    return CourierTest.start(
+        log, to, () -> Receiver.of(to, log, "c", "http://127.0.0.1", _ -> false, () -> level));
   }
 
   @Test
@@ -269,12 +316,60 @@ class PagerDutyTest {
     List<Trouble> troubles = List.of(Trouble.of("a source is silent", "slicewatch status"));
     pager.send(troubles);
     pager.send(troubles);
-    assertThat(service.accepted).hasSize(1);
+    assertThat(actions()).containsOnlyOnce("trigger");
 
     pager = takeOver();
     pager.othersTellTroubles(troubles);
     pager.send(List.of());
     assertThat(open).isEmpty();
+  }
+
+  @Test
+  void aNodeWithNoLeaderEndsNoOthersTroubleAndItsOwnAlertEndsWithoutIt() throws Exception {
+    Trouble silence = Trouble.of("a source is silent", "slicewatch status");
+    pager.send(List.of(silence));
+    Receiver cutOff = takeOver();
+    cutOff.othersTellTroubles(List.of(silence));
+
+    cutOff.standIn(List.of(Trouble.of("no leader", null), Trouble.of("no lane", null)));
+    assertThat(open).hasSize(2).containsKey("c-trouble-" + silence.id());
+    pager.send(List.of(silence, Trouble.of("a node is down", null)));
+    pager.send(List.of(silence));
+
+    assertThat(open).containsOnlyKeys("c-trouble-" + silence.id());
+  }
+
+  @Test
+  void aCourierThatWasPausedLeavesNoAlertOpenThatItsSuccessorHasResolved() throws Exception {
+    CompletableFuture<Boolean> paused = new CompletableFuture<>();
+    CompletableFuture<Boolean> woken = new CompletableFuture<>();
+    Verdict[] violations = {violation(1), violation(2), violation(3)};
+    try (ServiceMock slow =
+        new ServiceMock(event -> {
+ paused.complete(true);
+ woken.join();
+ return take(event);
+})) {
+      Receiver old = takeOver(slow);
+      FutureTask<?> burst = new FutureTask<>(() -> {
+ old.send(notification(Subject.VIOLATIONS, violations));
+ return true;
+});
+      Thread.startVirtualThread(burst);
+      paused.join();
+      pager = takeOver();
+      send(Subject.VIOLATIONS, violations);
+      send(Subject.ENDINGS, Stream.of(violations).map(CourierTest::resolutionOf).toArray(Verdict[]::new));
+      log.refusesValues = true;
+      woken.complete(true);
+      assertThatThrownBy(burst::get).hasMessageContaining("moved");
+      assertThat(open).as("the call that was on its way").containsOnlyKeys(keyOf(1));
+
+      old.stepDown();
+      while (!open.isEmpty()) {
+        Thread.sleep(10);
+      }
+    }
   }
 
   @Test
@@ -305,7 +400,11 @@ class PagerDutyTest {
   }
 
   private Receiver takeOver() {
-    Destination to = CourierTest.destination("pagerduty", service.server, "");
+    return takeOver(service);
+  }
+
+  private Receiver takeOver(ServiceMock mock) {
+    Destination to = CourierTest.destination("pagerduty", mock.server, "");
     Receiver next = Receiver.of(to, log, "c", "http://127.0.0.1", _ -> false, () -> level);
     next.takeOver();
     return next;
