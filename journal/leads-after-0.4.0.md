@@ -14,10 +14,8 @@ Their finds have files in [bugs](bugs/README.md). **The fixes of endings, of the
 | With `max_delay_ms`, a malformed line of a type that the token lacks gets 200, "now a gap", and makes none | Once |
 | A refused body with no line that could be an event reaches no lane, so its stated wait covers nothing | By reading |
 | A client's first event of a type, queued behind a long wait, is not covered | By reading |
-| Many idle rotated logs that leave one listing lose their marks, and would be read again. A deleted folder counts as a successor, though its writer goes on | By reading |
 | A process in another PID namespace that opens and closes its own spool's lock can still be adopted | By reading |
 | `HandOvers.matching` recalls all of a parent's children from tiles at once. Under 1 GiB free, no tiles are folded | By reading |
-| With three or more rules in one notification, each gets fewer than 10 alerts of its own from PagerDuty | By reading |
 
 A seventh model only read the changes from 32fab7040 to 3ad403aa. Its first lead was a false violation, which is [fixed](bugs/N5200-first-day-blames-the-past.md). These are its others, with the lines of 3ad403aa.
 
@@ -32,18 +30,6 @@ The suspect's text also says that the cluster had no such event "until" that tim
 **How sure.** Of the path, sure. A refused event arguably shows that its application has begun. A feed's loss that holds no record shows nothing.
 
 **Smallest fix.** Name it under "Left" and in the manual. A real fix has a stretch without keys log no notice, and needs a note of its own for the first event, apart from first use.
-
-## 3. After a failover, Alertmanager pages again for violations that had been resolved (N7604)
-
-**Steps.** Use routes with `group_wait: 5s` and `group_interval: 10s`. Raise violation A, and leave it open. Raise B and resolve it, and wait until its alert has ended. Within ten minutes of A, kill the verdict log's primary.
-B fires again, for long enough to notify. With Alertmanager's defaults, kill it between 5 min 20 s and 10 min after A.
-
-**Cause.** A holds the saved cursor (`Alertmanager.java:349`), so the next courier reads B and its resolution again. B is a new alert of age 0, and `endResolved` (line 215) now keeps it until it has surely notified.
-The replay is old, but it used to end B within seconds, mostly inside `group_wait`. A courier that starts again after a 503 does the same.
-
-**How sure.** Fairly. The manual allows repeats after a failover, but this one pages for what is over.
-
-**Smallest fix.** Name it under "Cost". Or store the IDs of resolved alerts that have ended and lie after the cursor, and do not fire those. Being before `told` is not enough, since that does not show that a page went out.
 
 ## 4. Within one instant, endings and the trace order chained records differently (N7600 with N7705)
 
@@ -77,16 +63,6 @@ Twins that rank two rules differently also get the first by name.
 **How sure.** Sure, but narrow.
 
 **Smallest fix.** Have the controller prefer the rule that has been named the longest.
-
-## 7. A status page that hangs holds up Alertmanager's violations (N7604)
-
-**Steps.** Put a proxy before Alertmanager that takes `/api/v2/alerts` and never answers `/api/v2/status`. Raise and resolve a violation, and raise another. The second is up to 10 s late. That recurs after a minute, and then every ten.
-
-**Cause.** `endResolved` asks for the page on the courier's own thread (`Alertmanager.java:217`, `AlertLifetime.ask`). The wait is old, but only alerts of nine minutes used to cause it.
-
-**How sure.** Sure, and small.
-
-**Smallest fix.** Ask in the background, and use the last answer meanwhile.
 
 ## Read, with no lead
 

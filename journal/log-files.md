@@ -31,6 +31,8 @@ with no gap only on proof, and never relay a line that may have been relayed.**
 | Is it a copy? | It has another's first event, and that one's proof or the other way round | `RepeatedLines.passKin` |
 | May a line be a repeat? | Its file may have been made from another, which has relayed events both no earlier and no later | `RepeatedLines.sieve` |
 | Did a file come and go unseen? | A new compressed file that no followed file accounts for | `Archives` |
+| Did one come and go while the agent was down? | A folder with a new time and the same entries | `FolderStamp` |
+| Where is a log that was deleted unwatched? | Among the descriptors in `/proc` | `DeletedFiles` |
 | Can a deleted file still grow? | The kernel refuses a lease while it has a writer | `PinnedFile.writers` |
 
 Watching is apart from reading. `WatchedFiles` lists and holds files and knows no offsets, so a second thread runs it while a call waits, and it
@@ -62,6 +64,9 @@ checked at each read.
 Two kinds of failure were the test's own, and are now the manual's statements: a file that goes before any look, and a copy under another name whose original
 is edited before either is read. That leaves two files with no equal line and no tie, as two services would.
 
+The test had come to let a line pass that arrived after its promise, if a gap covered it, and had 100 seeds of 30 rounds. It again allows no such line, and has 200 seeds of 60 rounds, which is more batches than it had in 0.4.0.
+It also demands that the promise catches up in the end. No seed needed the exemption, nor did 120 others with 85 rounds.
+
 ## The first start
 
 See [N7402](bugs/N7402-first-tail-withdraws-every-violation.md).
@@ -90,9 +95,9 @@ With the three nodes on two busy cores, backlogs went at 90,000 to 162,000 lines
 
 ## Left
 
-- A file that comes and goes wholly between two listings, and is not compressed, leaves no trace, and is no gap. The same goes for
+- A file that comes and goes wholly between two listings, and is not compressed, may leave no trace, and is then no gap ([N8601](bugs/N8601-a-log-comes-and-goes-while-the-agent-is-down.md)). The same goes for
   a file with no event so far that is written, truncated with no copy, and written again ([N6057](bugs/N6057-empty-log-file-is-written-and-emptied.md)).
 - Compressed files are not read.
-- A writer that keeps a log which was deleted while the agent was down: [N7406](bugs/N7406-log-is-deleted-under-its-writer-unwatched.md).
+- A writer that the agent may not inspect, and that keeps a log which was deleted while the agent was down: [N7406](bugs/N7406-log-is-deleted-under-its-writer-unwatched.md).
 - The gap of a truncation is explained as "an event that was refused as late". Only the agent's log names the file.
 - Each listing still looks at every rotated file. With 3,000 idle ones a step took 40 to 120 ms on crowded cores, against a period of 100 ms.

@@ -4,7 +4,7 @@ A model that wrote none of the changes read them, from 32fab7040 to 3ad403aa, be
 
 ## Looser, and not justified
 
-The first three, and `FakeDisk.warn`, have since been restored as the table says. The last is now [N7022](bugs/N7022-a-clients-first-short-wait-is-a-gap.md). **`RefusedPostsTest` and `PagerDutyTest` have not been restored.**
+The first three, and `FakeDisk.warn`, have since been restored as the table says. The last is now [N7022](bugs/N7022-a-clients-first-short-wait-is-a-gap.md). **`RefusedPostsTest` has not been restored.**
 
 | Test | What it now lets through | The smallest change that restores it |
 |---|---|---|
@@ -13,7 +13,7 @@ The first three, and `FakeDisk.warn`, have since been restored as the table says
 | `DebeziumTest`, the broker's round, a fault test | The connector's outage grew with the limits, but the broker is still restarted at once. Its outage had to last 5 s to matter, and now 20 s. Rules that do not wait for a missing broker pass (P404, P429). The round in which Postgres crashes was not lengthened either, but has no hold open across it | Sleep 20 s before `restartFirst()`, as for the connector |
 | `RefusedPostsTest`: a wrong parameter, two malformed addresses, and `aConnectionThatClosesWithinAHeadLeavesNoGap` | The first three accept a `delayed` gap for all keys on any run, stalled or not. The last posts only on arrival, so it cannot see such a gap, though its name denies one. One bad request could put every posted key in doubt (P32, P66). The simulator's case does not go through HTTP | Post the last case's orders without `on_arrival`. In all four, excuse `delayed` only if the test itself saw a stall: a 429, a 503, or an answer or a pause of over 1 s |
 | `FakeDisk.warn`, in every simulation that flips a bit | After one flip in any file, that disk ignores every warning about tiles for good. One is "other rows than were written … Report this bug", which no flip explains | After a flip, excuse only the warning that ends with "now mended" |
-| `PagerDutyTest.aResolutionEndsOnlyEarlierViolations` | It no longer has a violation that comes after its resolution (P638). `ResolutionRepeaterTest` tests the repeater alone, and no test was found that needs `Couriers` to start it. Such a page could stay open for good | Add the old order as a case: store the resolution, then both violations, step the repeater, and send what it stored. Have `CouriersTest` await one repeat |
+| `PagerDutyTest.aResolutionEndsOnlyEarlierViolations` | It no longer has a violation that comes after its resolution (P638). `ResolutionRepeaterTest` tests the repeater alone, and no test was found that needs `Couriers` to start it. Such a page could stay open for good | Add the old order as a case: store the resolution, then both violations, step the repeater, and send what it stored. Have `CouriersTest` await one repeat. Done, as `alsoThoseThatAreStoredAfterIt`, and on real nodes in `EndingsTest` |
 | The script for a short `waited_ms` and other keys | It allows a `late` gap for a client's first wait of 950 ms. P674 says that a wait under 1 s makes no gap. The new second wait of 999 ms is a gain | Keep the original as well, as a known failure, with a row in the known issues until it passes |
 
 ## Looser or different, but right by the promises
@@ -51,11 +51,10 @@ The first three, and `FakeDisk.warn`, have since been restored as the table says
 
 ## Read by the models that attacked the fixes
 
-None of these has been restored.
+`LogFaultsPropertyTest` was among these, and has been [restored](log-files.md#what-the-fault-test-found-in-this-design).
 
 | Test | What it now lets through |
 |---|---|
-| `LogFaultsPropertyTest` | It has more faults, but a line that comes after its promise passes if a gap covers it. It has 100 seeds of 30 rounds, where it had 200 of 150 |
 | `SilentClientsTest.oneLostProbeIsWaitedForAndIsNoGap` | A wait of 4.4 s, where it allowed 2.4. That is the cost of N6958's fix |
 | The reference interpreter | It copies the engine's rule for look-ups across an edit, so it cannot see what is left of N6956 |
 | The simulator's proxy | It no longer repeats the posts of numbered clients that state waits, since five seeds failed on a documented gap. It should repeat them, and the oracle allow that gap |

@@ -1,17 +1,31 @@
 # N7406: a log is deleted while the agent is down, and its writer keeps it
 
-State: open
+State: partly fixed
 
-**Found by** a developer, which is a model, from reading while mending [N7400](N7400-log-agent-guesses-which-file-is-which.md).
+**Found by** a developer, which is a model, from reading while mending [N7400](N7400-log-agent-guesses-which-file-is-which.md). Another model read that a deleted folder passed for the end of its writer.
 
-**How it shows.** The agent makes a gap for its own absence. Lines that the service writes to the deleted file after that are missing with no gap. It takes a rotation that never has the service reopen its log,
-and so loses those lines for everyone.
+**How it showed.** The agent made a gap for its own absence. Lines that the service wrote to the deleted file after that were missing with no gap. It takes a rotation that never has the service reopen its log, or an `rm`.
 
-**Cause.** If the agent sees the deletion, it knows that a writer is left, and after a restart rules wait until the new file is written. If it does not, nothing in the folder tells this from an idle service whose log was compressed.
+**Cause.** Nothing in the folder tells this from an idle service whose log was compressed.
 
-| Weighed | Why not yet |
+**Fix.** The agent asks the kernel. `DeletedFiles` searches `/proc/*/fd` once for each log that has vanished.
+
+| The search | Then |
 |---|---|
-| Wait whenever a log has vanished and its successor is empty | Every quiet service would hold its host's rules after such an outage |
-| Search `/proc/*/fd` for the inode, and read on | Exact, but only for an agent that may inspect the service: not in its own container, nor as another user. It has not been built |
+| Finds the inode, with its time of birth | The agent reads on through that descriptor, with no gap |
+| Has inspected every process of the host | There is no writer. The absence is a gap, and nothing waits |
+| Could not inspect them all, as in a container or as another user | Rules wait for a line in the log's successor, if a writer was seen before or if that successor is there and empty. A deleted folder no longer ends the wait |
 
-**Test.** `LogFilesTest#aLogThatIsDeletedUnderItsWriterWhileTheAgentIsDownStaysAGap`, which is expected to fail.
+It cannot give a false violation: a file is read on only with its mark's proof, and a wait only holds the promise.
+
+**Test.** In `LogFilesTest`: `aLogThatIsDeletedUnderItsWriterWhileTheAgentIsDownStaysAGap`, which was expected to fail, `aDeletedLogIsReadOnThroughItsWritersDescriptor` and `aDeletedFolderDoesNotShowThatItsWriterHasEnded`.
+
+**Cost.** One reading of every descriptor's link. If a log is compressed while an agent that cannot inspect processes is down, its host's rules wait until the service next logs a line.
+
+**Left.** An agent that cannot inspect the writer, and no new file at the path. All that it can see is then the same as for a job or a pod that has ended and was removed, and waiting for those would never end.
+`LogFilesTest.soDoesOneInWhosePlaceNoFileIsMade` is expected to fail.
+
+| Not used | Why |
+|---|---|
+| Keep a hard link to each log | It needs the right to write the log, and a folder on its file system. It also keeps the disk full that the deletion was meant to free |
+| Save a handle for `open_by_handle_at` | It needs a capability that containers lack by default, as they lack the host's processes |

@@ -724,7 +724,7 @@ read only by its author.
 | [N7017](N7017-a-resting-twin-is-taken-for-a-level-one.md) | fixed | a resting twin was taken for a level one |
 | [N7018](N7018-plain-rotation-makes-gaps.md) | fixed | plain rotation made gaps, once the log agent proved its files |
 | [N7019](N7019-a-live-log-is-judged-by-its-name.md) | fixed | a live log was taken for a rotated one, or for another's successor, by its name |
-| [N7020](N7020-a-numbered-log-is-taken-for-a-copy.md) | open | a numbered log that starts beside a busy one is taken for its copy |
+| [N7020](N7020-a-numbered-log-is-taken-for-a-copy.md) | fixed | a numbered log that starts beside a busy one is taken for its copy |
 | [N7021](N7021-a-full-disk-freezes-a-stated-delay.md) | fixed | a full disk freezes a stated delay, and the cluster does not recover |
 | [N7100](N7100-losses-of-the-core-hide-a-slow-clock.md) | fixed | losing its core hid a slow clock from an emitter |
 | [N7101](N7101-a-node-that-is-behind-keeps-no-events.md) | fixed | a node that was behind said that the cluster keeps no events |
@@ -744,7 +744,7 @@ read only by its author.
 | [N7403](N7403-relayed-loss-makes-a-gap-in-1970.md) | fixed | a relayed loss makes a `clock` gap in 1970, or at the last reboot |
 | [N7404](N7404-unended-line-holds-a-hosts-rules.md) | fixed | one unended line holds all of a host's rules |
 | [N7405](N7405-odd-name-ends-the-agent-and-files-stay-open.md) | fixed | a file's name ends the agent, and finished files stay open |
-| [N7406](N7406-log-is-deleted-under-its-writer-unwatched.md) | open | a log is deleted while the agent is down, and its writer keeps it |
+| [N7406](N7406-log-is-deleted-under-its-writer-unwatched.md) | partly fixed | a log is deleted while the agent is down, and its writer keeps it |
 | [N7500](N7500-stated-wait-doubts-every-type.md) | fixed | one client's `waited_ms` put every posted type in doubt, and could be lost |
 | [N7501](N7501-node-behind-on-rules-refuses.md) | fixed | a node that was behind on the rules refused a right post, with no gap |
 | [N7502](N7502-drain-blinds-posted-types.md) | fixed | a planned drain was a gap of 17 s for posted types |
@@ -764,6 +764,13 @@ read only by its author.
 | [N7609](N7609-acknowledging-gets-404.md) | fixed | acknowledging a stored violation got a 404 |
 | [N7610](N7610-a-backtest-calls-a-failure-removed.md) | fixed | a backtest's diff said that an edit removed a failure which the new text has too |
 | [N7611](N7611-a-team-resumes-past-its-quota.md) | fixed | a team could resume a rule that its quota had suspended |
+| [N8600](N8600-idle-logs-that-come-back-are-read-again.md) | fixed | idle rotated logs that left a listing and came back were read again |
+| [N8601](N8601-a-log-comes-and-goes-while-the-agent-is-down.md) | partly fixed | a log that came and went while the agent was down left no gap |
+| [N8602](N8602-alertmanager-pages-again-for-what-is-over.md) | fixed | after a failover, Alertmanager paged again for violations that were over |
+| [N8603](N8603-a-status-page-that-hangs-holds-up-alerts.md) | fixed | a status page that hung held up Alertmanager's violations |
+| [N8604](N8604-three-rules-get-fewer-pages.md) | fixed | with three or more rules in one notification, each got fewer than 10 alerts from PagerDuty |
+| [N8605](N8605-a-paused-courier-opens-pages-again.md) | fixed | a courier that had been paused opened resolved alerts in PagerDuty again, for good |
+| [N8606](N8606-a-node-with-no-leader-ends-anothers-trouble.md) | fixed | a node with no leader resolved the alert of a trouble that lasted |
 | [N7700](N7700-retry-counts-part-of-a-record-twice.md) | fixed | an OpenTelemetry retry counted part of a record twice |
 | [N7701](N7701-live-spool-is-adopted.md) | fixed | a live Java emitter's spool was adopted once its lock was deleted |
 | [N7702](N7702-live-hosts-retires-too-much.md) | fixed | `sources retire --live-hosts` retired bridges, and sources of listed places |

@@ -8,8 +8,10 @@ import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** Violations that a rule resolves or a person acknowledges, as each kind of reader sees them. */
 class EndingsTest {
@@ -90,6 +92,43 @@ class EndingsTest {
       eventually(() -> actionsOf(pager), actions -> actions.containsAll(wanted));
       assertThat(actionsOf(pager)).doesNotContain("resolve " + ids.get("o3"));
     }
+  }
+
+  @Test
+  void aViolationThatASilenceHeldBackPastItsResolutionIsResolvedAgain() throws Exception {
+    try (ScratchCluster scratch =
+            new ScratchCluster(2, LocalCluster.freePorts(2), "--source-wait=5s");
+        WebhookInbox pager = new WebhookInbox()) {
+      nodes = scratch.cluster().endpoints();
+      Described api = new Described(nodes.getFirst());
+      ClusterClient client = new ClusterClient(nodes, null);
+      client.applyRules(Map.of("shop.rules", RULES), false, false);
+      run("destinations", "add", "p", "--pagerduty", "k".repeat(32), "--pagerduty-url", pager.url())
+          .outIfOk();
+      String depot = "/v1/events?source=depot&incarnation=a&types=shipped&sequence=0";
+      api.post(depot + "&promise=" + client.call("GET", "/v1/status", null).path("time").asString(), "");
+      api.post("/v1/events?on_arrival=true", event("paid", "o1"));
+      awaitVerdict(each -> each.path("suspect").asBoolean(false));
+      api.post("/v1/events?on_arrival=true", event("shipped", "o1"));
+      awaitVerdict(each -> each.path("verdict").asString().equals("resolution"));
+
+      api.post(depot + "&close=true", "");
+
+      String id =
+          awaitVerdict(each -> each.path("verdict").asString().equals("violation"))
+              .path("id")
+              .asString();
+      eventually(
+          () -> actionsOf(pager).stream().filter(action -> action.endsWith(id)).toList(),
+          actions -> actions.contains("trigger " + id) && actions.getLast().equals("resolve " + id));
+    }
+  }
+
+  private JsonNode awaitVerdict(Predicate<JsonNode> wanted) {
+    return eventually(
+            () -> run("alerts", "--json", "--endings").jsonIfOk().stream().filter(wanted).toList(),
+            found -> !found.isEmpty())
+        .getFirst();
   }
 
   private void addSlackAndPagerDuty(WebhookInbox chat, WebhookInbox pager) {
