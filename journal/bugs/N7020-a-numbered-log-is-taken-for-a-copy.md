@@ -13,7 +13,7 @@ The search goes back from the log's end as far as a line that is older by more t
 
 **What I first meant to do** was to compare first events alone, as this file had advised. That relays `tail -n 1000 app.log > app.1.log` twice.
 
-**Test.** `LogFilesTest.aNumberedLogThatStartsBesideABusyOneLosesNoLine`, which was expected to fail. `aCopyOfALongEndOfALogRepeatsNothing` has the three reasons to go on doubting.
+**Test.** `LogFilesTest.aNumberedLogThatStartsBesideABusyOneLosesNoLine`, which was expected to fail. `aCopyOfALongEndOfALogRepeatsNothing` guards against the first idea.
 
 **Cost.** An edited copy of a log's last second, under a rotated name, now counts as a log of its own, as it does under any other name.
 If both files are new to the agent, the gap stays: a log that was copied and truncated unseen looks the same.
