@@ -106,7 +106,8 @@ class EndingsTest {
       run("destinations", "add", "p", "--pagerduty", "k".repeat(32), "--pagerduty-url", pager.url())
           .outIfOk();
       String depot = "/v1/events?source=depot&incarnation=a&types=shipped&sequence=0";
-      api.post(depot + "&promise=" + client.call("GET", "/v1/status", null).path("time").asString(), "");
+      api.post(
+          depot + "&promise=" + client.call("GET", "/v1/status", null).path("time").asString(), "");
       api.post("/v1/events?on_arrival=true", event("paid", "o1"));
       awaitVerdict(each -> each.path("suspect").asBoolean(false));
       api.post("/v1/events?on_arrival=true", event("shipped", "o1"));
@@ -120,7 +121,8 @@ class EndingsTest {
               .asString();
       eventually(
           () -> actionsOf(pager).stream().filter(action -> action.endsWith(id)).toList(),
-          actions -> actions.contains("trigger " + id) && actions.getLast().equals("resolve " + id));
+          actions ->
+              actions.contains("trigger " + id) && actions.getLast().equals("resolve " + id));
     }
   }
 

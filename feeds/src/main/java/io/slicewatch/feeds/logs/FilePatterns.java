@@ -63,7 +63,10 @@ final class FilePatterns {
    * @param blocked the folders and links that could not be read, with the reasons
    */
   record Listing(
-      Map<String, FoundFile> files, List<FoundFile> archives, Set<Path> folders, Map<Path, IOException> blocked) {}
+      Map<String, FoundFile> files,
+      List<FoundFile> archives,
+      Set<Path> folders,
+      Map<Path, IOException> blocked) {}
 
   private final List<List<Step>> patterns = new ArrayList<>();
   private final RareWarning loops = new RareWarning(LOG);
@@ -87,7 +90,8 @@ final class FilePatterns {
   }
 
   Listing list() {
-    Listing listing = new Listing(new LinkedHashMap<>(), new ArrayList<>(), new HashSet<>(), new HashMap<>());
+    Listing listing =
+        new Listing(new LinkedHashMap<>(), new ArrayList<>(), new HashSet<>(), new HashMap<>());
     Map<Resolved, Set<String>> targets = new LinkedHashMap<>();
     patterns.forEach(steps -> walk(Resolved.ROOT, steps, targets, listing));
     // A link's target is rotated where it lies, and may be missing for a moment.

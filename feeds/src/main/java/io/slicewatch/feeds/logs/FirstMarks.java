@@ -30,7 +30,11 @@ final class FirstMarks {
               each.path("position").asLong(),
               each.path("number").asLong(),
               new TailMarks(
-                  marksOf(marks.path("files")), marksOf(marks.path("former")), null, null, Map.of()),
+                  marksOf(marks.path("files")),
+                  marksOf(marks.path("former")),
+                  null,
+                  null,
+                  Map.of()),
               0));
     }
     return saved;

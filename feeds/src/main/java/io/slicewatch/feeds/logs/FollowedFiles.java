@@ -85,7 +85,9 @@ final class FollowedFiles {
     marks.former().forEach(mark -> former.add(new LogFile(mark)));
     files.forEach(file -> file.completeNs = completeNs);
     this.survey = new LogSurvey(noTypes);
-    this.repeats = new RepeatedLines(files, former, marks.doubtedUntilNs(), delayNs + 2 * errorNs, survey, watched::lose);
+    this.repeats =
+        new RepeatedLines(
+            files, former, marks.doubtedUntilNs(), delayNs + 2 * errorNs, survey, watched::lose);
     this.archives = new Archives(marks.archives());
     this.changes = new FileChanges(watched, files, former, marks.forgotten(), repeats, archives);
   }

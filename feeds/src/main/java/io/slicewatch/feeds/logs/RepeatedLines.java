@@ -125,7 +125,8 @@ final class RepeatedLines {
    * Whether a file may have had a new one's first event, though its mark does not show that. It may
    * have been rewritten and then copied, or have given its last lines to another.
    */
-  private boolean mayHaveHad(LogFile other, LogFile fresh, byte[] event, boolean isOld, long sinceNs) {
+  private boolean mayHaveHad(
+      LogFile other, LogFile fresh, byte[] event, boolean isOld, long sinceNs) {
     WatchedFile watched = other.watched;
     if (watched == null || !watched.isHeld()) {
       return false;
@@ -140,9 +141,7 @@ final class RepeatedLines {
         return hasJustBefore(watched, watched.open().size(), event);
       }
       // It has the name and the age of a copy. If it is none, its lines are new ones.
-      return isOld
-          || mayHaveSince(watched, sinceNs, event)
-          || !watched.has(other.proof());
+      return isOld || mayHaveSince(watched, sinceNs, event) || !watched.has(other.proof());
     } catch (IOException unreadable) {
       // When it can be read, it is compared in its turn.
       return false;

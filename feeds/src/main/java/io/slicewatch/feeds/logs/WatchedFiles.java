@@ -51,7 +51,11 @@ final class WatchedFiles implements AutoCloseable {
    * @param blocked the folders that could not be read, as {@link PathText}
    * @param losses why lines may have been missed
    */
-  record Seen(List<Sighting> files, Map<String, FolderStamp> folders, Set<String> blocked, List<String> losses) {
+  record Seen(
+      List<Sighting> files,
+      Map<String, FolderStamp> folders,
+      Set<String> blocked,
+      List<String> losses) {
     static final Seen NOTHING = new Seen(List.of(), Map.of(), Set.of(), List.of());
   }
 

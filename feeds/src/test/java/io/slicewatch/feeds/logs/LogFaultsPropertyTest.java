@@ -23,8 +23,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Random writers, the real logrotate, edits, kills and outages of the cluster, on real files. No
- * line may come twice or after its promise, and each that does not come must lie in a gap. Lines may
- * start or end alike, and many share their time. Files that are deleted while the agent is down
+ * line may come twice or after its promise, and each that does not come must lie in a gap. Lines
+ * may start or end alike, and many share their time. Files that are deleted while the agent is down
  * give their inodes to new ones.
  *
  * <p>The faults keep to the two statements of docs/log-files.md: a file stays until the agent has
@@ -170,9 +170,7 @@ class LogFaultsPropertyTest {
     }
     assertThat(faults == Faults.ALL || rig.gaps.isEmpty()).as("no gap:%s", story).isTrue();
     writtenNs.forEach((key, timeNs) ->
-        assertThat(
-                arrived.contains(key)
-                    || rig.gaps.stream().anyMatch(gap -> gap.has(timeNs)))
+        assertThat(arrived.contains(key) || rig.gaps.stream().anyMatch(gap -> gap.has(timeNs)))
             .as("%s came, or is in a gap:%s", key, story)
             .isTrue());
   }

@@ -302,8 +302,8 @@ final class Courier implements Runnable {
         Verdict model = batch.model();
         Subject subject = heard.subjectOf(model, backlog.cursor());
         if (subject != null
- && !subject.followsViolation()
- && (isMuted.test(batch) || (subject == Subject.VIOLATIONS && receiver.isOver(batch)))) {
+            && !subject.followsViolation()
+            && (isMuted.test(batch) || (subject == Subject.VIOLATIONS && receiver.isOver(batch)))) {
           continue;
         }
         any |= subject != null;

@@ -79,7 +79,9 @@ public final class Couriers {
         () -> requireNonNull(cluster.viewWithRules().services()).clock().nowNs();
     return Thread.ofVirtual()
         .name("resolution-repeater")
-        .start(new ResolutionRepeater(VerdictLog.forItsPrimary(cluster), this::resolvingRules, clusterNs));
+        .start(
+            new ResolutionRepeater(
+                VerdictLog.forItsPrimary(cluster), this::resolvingRules, clusterNs));
   }
 
   private Set<String> resolvingRules() {

@@ -86,7 +86,8 @@ final class FiredViolations {
   private @Nullable CompletableFuture<List<GroupedAlert>> search;
   private boolean isStored = true;
 
-  FiredViolations(VerdictLog log, Destination destination, Predicate<VerdictBatch> isMuted, IntSupplier level) {
+  FiredViolations(
+      VerdictLog log, Destination destination, Predicate<VerdictBatch> isMuted, IntSupplier level) {
     this.level = level;
     this.isMuted = isMuted;
     this.log = log;

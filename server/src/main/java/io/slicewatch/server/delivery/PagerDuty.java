@@ -111,7 +111,9 @@ final class PagerDuty implements Receiver {
 
   private final Set<String> toldTroubles = new HashSet<>();
 
-  /** The troubles that this node has told as a stand-in, and whether any node may have told some. */
+  /**
+   * The troubles that this node has told as a stand-in, and whether any node may have told some.
+   */
   private List<String> toldAsAStandIn = List.of();
 
   private boolean mayHaveStandIn = true;
@@ -248,8 +250,7 @@ final class PagerDuty implements Receiver {
     for (Verdict verdict : group.verdicts()) {
       boolean hasRoom = singles.size() < mostAtOnce || paged.hasRoom();
       boolean isSingle =
-          subject == Subject.VIOLATIONS
-              && (paged.has(verdict.id()) || (hasRoom && admit(verdict)));
+          subject == Subject.VIOLATIONS && (paged.has(verdict.id()) || (hasRoom && admit(verdict)));
       (isSingle ? singles : others).add(verdict);
     }
     for (int index = 0; index < singles.size(); index++) {

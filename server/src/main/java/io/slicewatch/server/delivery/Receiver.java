@@ -29,7 +29,9 @@ interface Receiver {
   /** Reads what the last courier has left in the verdict log, before any verdict is given. */
   default void takeOver() {}
 
-  /** Gets no more verdicts, and another courier may have been at work for a while. Does not block. */
+  /**
+   * Gets no more verdicts, and another courier may have been at work for a while. Does not block.
+   */
   default void stepDown() {}
 
   /** Whether a violation that is read again has had its alert, and that has been ended. */

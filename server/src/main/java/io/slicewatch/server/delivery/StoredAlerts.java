@@ -24,10 +24,7 @@ final class StoredAlerts {
    * @param singles the last 24 bits of the IDs of violations that have alerts of their own
    * @param over the last 64 bits of those whose alerts were ended. Null below the fourth level
    */
-  record Contents(
-      List<GroupedAlert> groups,
-      List<Integer> singles,
-      @Nullable List<Long> over) {}
+  record Contents(List<GroupedAlert> groups, List<Integer> singles, @Nullable List<Long> over) {}
 
   private final VerdictLog log;
   private final String key;
@@ -51,8 +48,8 @@ final class StoredAlerts {
   }
 
   /**
-   * Stores as many of the newest as fit, or nothing if there is no group and none is over. Returns false if the log
-   * cannot be reached.
+   * Stores as many of the newest as fit, or nothing if there is no group and none is over. Returns
+   * false if the log cannot be reached.
    */
   boolean write(Contents all) {
     Contents kept = all;

@@ -346,20 +346,23 @@ class PagerDutyTest {
     Verdict[] violations = {violation(1), violation(2), violation(3)};
     try (ServiceMock slow =
         new ServiceMock(event -> {
- paused.complete(true);
- woken.join();
- return take(event);
-})) {
+          paused.complete(true);
+          woken.join();
+          return take(event);
+        })) {
       Receiver old = takeOver(slow);
-      FutureTask<?> burst = new FutureTask<>(() -> {
- old.send(notification(Subject.VIOLATIONS, violations));
- return true;
-});
+      FutureTask<?> burst =
+          new FutureTask<>(() -> {
+            old.send(notification(Subject.VIOLATIONS, violations));
+            return true;
+          });
       Thread.startVirtualThread(burst);
       paused.join();
       pager = takeOver();
       send(Subject.VIOLATIONS, violations);
-      send(Subject.ENDINGS, Stream.of(violations).map(CourierTest::resolutionOf).toArray(Verdict[]::new));
+      send(
+          Subject.ENDINGS,
+          Stream.of(violations).map(CourierTest::resolutionOf).toArray(Verdict[]::new));
       log.refusesValues = true;
       woken.complete(true);
       assertThatThrownBy(burst::get).hasMessageContaining("moved");
