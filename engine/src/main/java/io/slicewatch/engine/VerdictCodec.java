@@ -27,6 +27,7 @@ public final class VerdictCodec {
 
   /** Releases before 0.5.0 ignore it. */
   private static final int HAS_BOUND = 128;
+
   private static final int EVENT = 0;
   private static final int DEADLINE = 1;
   private static final int HAS_VARIABLES = 2;

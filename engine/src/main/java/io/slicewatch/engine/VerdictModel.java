@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * which the caller keeps, and in their <em>blanks</em>. Those are, in order: the binding's keys;
  * for each piece of evidence, its variables, an event's source, field values and trace ID if it has
  * one, and then the time; then {@link Verdict#decidedNs}; and last {@link Verdict#sequence} and
- * {@link Verdict#lateNs} if it has them. A text is written as 0 if it is the model's, or as its length plus 1 and its UTF-8. A
- * time is written as how far it is from where the model has it, counting from the verdict's own
- * time.
+ * {@link Verdict#lateNs} if it has them. A text is written as 0 if it is the model's, or as its
+ * length plus 1 and its UTF-8. A time is written as how far it is from where the model has it,
+ * counting from the verdict's own time.
  */
 public final class VerdictModel {
   private final Verdict model;

@@ -566,7 +566,10 @@ final class LaneState implements RecordSink {
     state.greatestNs = head.greatestNs();
     state.frontier = head.frontier();
     state.firstUses.byType().putAll(head.firstUseNs());
-    state.firstUses.eventsByType().putAll(Objects.requireNonNullElse(head.firstEventNs(), Map.of()));
+    state
+        .firstUses
+        .eventsByType()
+        .putAll(Objects.requireNonNullElse(head.firstEventNs(), Map.of()));
     if (head.backlogs() != null) {
       head.backlogs().forEach(state::note);
     }

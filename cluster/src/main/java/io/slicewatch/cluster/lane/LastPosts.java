@@ -43,7 +43,8 @@ public record LastPosts(Map<String, Long> nsByType, long othersNs) {
     long oldNs = Math.max(latestNs(), more.latestNs()) - LISTED_FOR_NS;
     long restNs = Math.max(othersNs, more.othersNs);
     while (!both.isEmpty()) {
-      Map.Entry<String, Long> oldest = Collections.min(both.entrySet(), Map.Entry.comparingByValue());
+      Map.Entry<String, Long> oldest =
+          Collections.min(both.entrySet(), Map.Entry.comparingByValue());
       if (both.size() <= MOST_TYPES && oldest.getValue() > oldNs) {
         break;
       }
@@ -58,7 +59,8 @@ public record LastPosts(Map<String, Long> nsByType, long othersNs) {
     long afterNs = Math.max(known.othersNs, fromNs - 1);
     Map<String, Long> news = new TreeMap<>(nsByType);
     news.entrySet()
-        .removeIf(post -> post.getValue() <= Math.max(afterNs, known.nsByType.getOrDefault(post.getKey(), 0L)));
+        .removeIf(post ->
+            post.getValue() <= Math.max(afterNs, known.nsByType.getOrDefault(post.getKey(), 0L)));
     return new LastPosts(news, othersNs > afterNs ? othersNs : 0);
   }
 }

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * moved, so lasting trouble is logged as a series of closed gaps that join.
  *
  * <p>Trouble that no post is known to have met is only suspected. It becomes a gap if a post
- * arrives between its start and the end of the time for retries, and otherwise leaves no trace. Once
- * its time has been judged, a gap would withdraw violations, and so is only for the types that are
- * then posted.
+ * arrives between its start and the end of the time for retries, and otherwise leaves no trace.
+ * Once its time has been judged, a gap would withdraw violations, and so is only for the types that
+ * are then posted.
  */
 final class PostTrouble {
   // Clients back off, so they retry within about as long again as the trouble has lasted. After a
@@ -65,7 +65,8 @@ final class PostTrouble {
   void keptOut(KeptOut posts) {
     long untilNs = posts.untilNs() + retryNs(posts.fromNs(), posts.untilNs());
     // Slow answers matter only if a client had more to send.
-    boolean isGap = !posts.wereOnlySlow() || lastPosts.latestNs() > posts.fromNs() + Protocol.MAX_ERROR_NS;
+    boolean isGap =
+        !posts.wereOnlySlow() || lastPosts.latestNs() > posts.fromNs() + Protocol.MAX_ERROR_NS;
     if (untilNs >= clock.nowNs()) {
       extend(posts.fromNs(), untilNs, isGap);
     }

@@ -51,7 +51,9 @@ public final class PostWatermark {
    *     only suspects trouble needs this to log its gap before it passes the watermark on
    * @param lastPosts the same by type. Releases before 0.5.0 neither give nor read it
    */
-  public record Reached(long watermarkNs, long errorNs, long lastPostNs, @Nullable LastPosts lastPosts) implements LaneMessage {
+  public record Reached(
+      long watermarkNs, long errorNs, long lastPostNs, @Nullable LastPosts lastPosts)
+      implements LaneMessage {
     static Reached at(long watermarkNs) {
       return new Reached(watermarkNs, 0, 0, null);
     }

@@ -113,7 +113,8 @@ final class RefusedPosts {
     if (known != null && known.hasOpenGap()) {
       return known.sinceNs - 1;
     }
-    return Math.max(draft.state().frontier().ofAll(post.typeNames()), known == null ? 0 : known.promiseNs);
+    return Math.max(
+        draft.state().frontier().ofAll(post.typeNames()), known == null ? 0 : known.promiseNs);
   }
 
   /** Until a bridge has had a post accepted, the paused one that it succeeds stands for it. */

@@ -22,7 +22,8 @@ final class TypeUses {
   private final BooleanSupplier isAtFourthLevel;
   private final Predicate<String> isFirstEventAwaited;
 
-  TypeUses(EntryDraft draft, BooleanSupplier isAtFourthLevel, Predicate<String> isFirstEventAwaited) {
+  TypeUses(
+      EntryDraft draft, BooleanSupplier isAtFourthLevel, Predicate<String> isFirstEventAwaited) {
     this.draft = draft;
     this.isAtFourthLevel = isAtFourthLevel;
     this.isFirstEventAwaited = isFirstEventAwaited;
@@ -60,7 +61,8 @@ final class TypeUses {
   /** Names that no rule file declares leave room for the others. */
   private String nameOf(DeclaredTypes declared, int schema) {
     boolean isUndeclared = declared.layouts[schema].length == 0;
-    return listed(declared.names.get(schema), isUndeclared ? Protocol.MAX_EVENT_TYPES : MAX_USED_TYPES);
+    return listed(
+        declared.names.get(schema), isUndeclared ? Protocol.MAX_EVENT_TYPES : MAX_USED_TYPES);
   }
 
   private String listed(String type, int mostTypes) {

@@ -10,8 +10,8 @@ import java.util.stream.Stream;
 
 /**
  * For each rule's name, the stretches from a failure's stamp to the latest that it may truly have
- * happened. This tells how far before a late event the verdict log must be searched, and stands for the bound
- * of a violation that has none of its own.
+ * happened. This tells how far before a late event the verdict log must be searched, and stands for
+ * the bound of a violation that has none of its own.
  *
  * <p>Overlapping stretches are joined, and so are the oldest. So that many short ones do not pass
  * for a long one, they are kept by <em>grade</em> of length, each with all the longer ones.

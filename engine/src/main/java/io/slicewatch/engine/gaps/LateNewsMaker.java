@@ -116,8 +116,8 @@ final class LateNewsMaker {
 
   /**
    * Evidence keeps no error bounds, so the worst that this shard has met since, or that a timer can
-   * have had from its start, stands for those. But a violation that is stamped
-   * before the news counts only if it may be later.
+   * have had from its start, stands for those. But a violation that is stamped before the news
+   * counts only if it may be later.
    *
    * @param span where the news may lie among the stamps of other events
    * @param own when its events may truly have happened
@@ -140,7 +140,8 @@ final class LateNewsMaker {
         pastDoubts(rule).hasRacedSince(lateNs)
             ? Presumption.BEGINNING_NS
             : firstAstrayNs(rule, keys, lateNs, gaps);
-    listener.accept(new LateNews(rule.name(), keys.toMap(rule), wide, own, firstNs, astrayNs, errorNs));
+    listener.accept(
+        new LateNews(rule.name(), keys.toMap(rule), wide, own, firstNs, astrayNs, errorNs));
   }
 
   private long worstErrorNs(RuleVersion rule, long lateNs) {

@@ -152,7 +152,13 @@ final class Reporter {
   }
 
   private Verdict verdict(
-      Table table, Binding binding, Row row, @Nullable Route route, long timeNs, long latestNs, Outcome outcome) {
+      Table table,
+      Binding binding,
+      Row row,
+      @Nullable Route route,
+      long timeNs,
+      long latestNs,
+      Outcome outcome) {
     RuleVersion rule = table.run.rule;
     table.run.stepsInTurn += Interruptions.STEPS_PER_VERDICT;
     table.run.hasMetOverflow = outlet.isOverflowing();
@@ -167,24 +173,24 @@ final class Reporter {
             ? Verdicts.id(outcome.kind(), binding, rule, timeNs)
             : Verdicts.id(outcome.kind(), binding, route, engine.sources(), block, event);
     return new Verdict(
-            outcome.kind() == Verdict.Kind.RESOLUTION ? Verdicts.resolutionId(id) : id,
-            outcome.kind(),
-            step.rule(),
-            last.keysOf(binding),
-            timeNs,
-            timeNs,
-            outcome.message(),
-            List.copyOf(evidence),
-            outcome.kind() == Verdict.Kind.INCONCLUSIVE ? OVERFLOW_REASON : "",
-            List.of(),
-            false,
-            null,
-            0,
-            null,
-            route == null || outcome.kind() == Verdict.Kind.INCONCLUSIVE
-                ? Verdict.NO_SEQUENCE
-                : Verdicts.sequence(route, block, event),
-            outcome.kind() == Verdict.Kind.VIOLATION ? latestNs - timeNs : Verdict.NO_BOUND);
+        outcome.kind() == Verdict.Kind.RESOLUTION ? Verdicts.resolutionId(id) : id,
+        outcome.kind(),
+        step.rule(),
+        last.keysOf(binding),
+        timeNs,
+        timeNs,
+        outcome.message(),
+        List.copyOf(evidence),
+        outcome.kind() == Verdict.Kind.INCONCLUSIVE ? OVERFLOW_REASON : "",
+        List.of(),
+        false,
+        null,
+        0,
+        null,
+        route == null || outcome.kind() == Verdict.Kind.INCONCLUSIVE
+            ? Verdict.NO_SEQUENCE
+            : Verdicts.sequence(route, block, event),
+        outcome.kind() == Verdict.Kind.VIOLATION ? latestNs - timeNs : Verdict.NO_BOUND);
   }
 
   /** How late a failing step may truly have come, or an earlier event whose amount it met. */

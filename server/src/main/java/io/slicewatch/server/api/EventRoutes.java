@@ -133,7 +133,8 @@ final class EventRoutes {
     } catch (HttpFailure refusal) {
       RefusedBody body = refusedBody(call, options, rules);
       // A numbered client's other events may be queued behind it.
-      boolean holdsOthers = options.incarnation() != null && options.waitedNs() >= Protocol.MAX_ERROR_NS;
+      boolean holdsOthers =
+          options.incarnation() != null && options.waitedNs() >= Protocol.MAX_ERROR_NS;
       if (body.linesBySource().isEmpty() && !holdsOthers) {
         confirm(rules, again);
       } else {
