@@ -797,6 +797,8 @@ read only by its author.
 | [N8401](N8401-an-expired-violation-is-not-withdrawn.md) | fixed | a false violation stood because it had expired |
 | [N8402](N8402-the-simulated-operator-gave-a-false-time-of-death.md) | fixed | the simulator's operator gave a false time of death |
 | [N8403](N8403-a-sum-that-nothing-reads-freezes-a-key.md) | fixed | a window's sum that nothing read put its key in doubt for good |
+| [N8404](N8404-a-search-for-violations-reads-every-rules.md) | fixed | a search for violations to withdraw read those of every rule |
+| [N8405](N8405-rounding-over-a-range-was-anything.md) | fixed | a rounded quotient of a range could be anything |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
 | [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
 | [N5002](N5002-stated-delay-is-called-a-trouble.md) | fixed | a delay that a sender had stated was called a trouble |
