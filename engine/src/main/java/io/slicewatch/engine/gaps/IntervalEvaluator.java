@@ -223,7 +223,10 @@ public final class IntervalEvaluator {
     return new Facts(World.join(left.variables, right.variables), fields);
   }
 
-  /** Exact if its inputs are. Otherwise a range, which is any value if an input is unbounded. Only if two trials both overflow does it count as an overflow. */
+  /**
+   * Exact if its inputs are. Otherwise a range, which is any value if an input is unbounded. Only
+   * if two trials both overflow does it count as an overflow.
+   */
   private @Nullable Value rounded(Expr.Round round, Facts facts) {
     List<Expr> inputs = Fraction.inputs(round);
     long[][] trials = new long[2][inputs.size()];
