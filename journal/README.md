@@ -178,6 +178,8 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [tiles-measured](tiles-measured.md): Tiles on real nodes: what the first runs showed
 - [first-seconds](first-seconds.md): The first seconds after a stall
 - [pausing-twins](pausing-twins.md): Pausing twins, and what else a stall cost
+- [catching-up-by-copying](catching-up-by-copying.md): When a twin takes its leader's state, and what it has meanwhile
+- [scripts-of-backlogs](scripts-of-backlogs.md): The testers' scripts of backlogs, records and tools, run again
 - [feeding-leaders](feeding-leaders.md): Feeding the leaders in a backlog
 
 ## Benchmarks

@@ -6,7 +6,6 @@ Their finds have files in [bugs](bugs/README.md). **The fixes of endings, of the
 | Lead | Seen |
 |---|---|
 | Two scenarios of the record check under a backlog, with a kill and with an outage, failed. Lists lacked instances, which fits the first page's `as_of`. The second also had 53 needless `inconclusive` verdicts, mostly `late`. The other seven were not run | Once each, at a load of over 50 |
-| A twin trailed by 62 s and did not take its leader's state. It does so only if that is cheaper, which was not checked | Once, on a starved machine |
 | `can-stop --wait` rightly said no for 100 s, as the twin lost ground. So its script could not finish | The same |
 | A Java process that started and died within an outage, with no agent, made a `clock` gap | Once |
 | Chains of edits and rollbacks had 19 violations that a checker did not expect. It does not model lengthened timers, which all five that were read had | Once |
@@ -69,14 +68,7 @@ It shows whenever the earlier record's chain has the higher count. N7600 calls t
 
 ## 6. The lighter of two rules may be suspended, by its name (N7802)
 
-**Steps.** Rules `a` and `z` fill the memory, and `a` has a third of the bytes of `z`. Keep a change pending, or the controller without a leader, from 60 to 70 s after that began. `a` is suspended, and a minute later perhaps `z` too.
-Twins that rank two rules differently also get the first by name.
-
-**Cause.** By then each copy names both (`RuleShares.java:143`). The names travel in sorted maps, and `Upkeep.suspendRunaways` takes the first.
-
-**How sure.** Sure, but narrow.
-
-**Smallest fix.** Have the controller prefer the rule that has been named the longest.
+It is fixed, as [N8450](bugs/N8450-the-lighter-rule-is-suspended.md).
 
 ## 7. A status page that hangs holds up Alertmanager's violations (N7604)
 

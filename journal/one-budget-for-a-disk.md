@@ -41,6 +41,6 @@ A backlog gets two thirds of the room that it had. Lanes that a stated delay kee
 
 ## Left
 
-- The room for checkpoints is charged to verdicts, and follows the shards' memory. A burst that makes many instances can therefore cost verdicts that were already near their share ([N7305](bugs/N7305-room-for-checkpoints-costs-verdicts.md)).
+- A state that stays larger for an hour costs verdicts that were near their share. One that [grows for less](bugs/N7305-room-for-checkpoints-costs-verdicts.md) does not.
 - Kept events still give way to a backlog, as the manual says.
 - A rebuilt copy whose waiting input fits on no disk stands still until there is room, and `status` names its node. Before, it filled the disk.

@@ -737,7 +737,7 @@ read only by its author.
 | [N7302](N7302-lanes-refuse-with-room.md) | fixed | lanes refused events though they had room |
 | [N7303](N7303-status-hides-a-backlog.md) | fixed | `status` hid a backlog, or said that it would end in 0 s while nothing moved |
 | [N7304](N7304-small-drops-prolong-a-mass-loss.md) | fixed | small drops kept a mass loss going |
-| [N7305](N7305-room-for-checkpoints-costs-verdicts.md) | open | the room for checkpoints grows in a burst, and costs verdicts that were near their share |
+| [N7305](N7305-room-for-checkpoints-costs-verdicts.md) | fixed | the room for checkpoints grows in a burst, and costs verdicts that were near their share |
 | [N7400](N7400-log-agent-guesses-which-file-is-which.md) | fixed | log lines are skipped or read twice, with no gap |
 | [N7401](N7401-root-agent-follows-a-users-link-to-a-log.md) | fixed | a root agent follows a user's link, and puts root's secrets in verdicts |
 | [N7402](N7402-first-tail-withdraws-every-violation.md) | fixed | starting `agent --tail` on one more host withdraws every stored violation |
@@ -782,7 +782,7 @@ read only by its author.
 | [N8003](N8003-rounds-of-credit-wait-for-readings.md) | fixed | rounds of credit waited for a few sources' readings of the clock |
 | [N8004](N8004-a-short-wait-left-a-new-agent-late.md) | fixed | with a shorter wait for newcomers, a new agent's first event was late |
 | [N8250](N8250-a-stated-wait-counts-twice.md) | fixed | a stated wait behind a slow answer counted twice, and made a gap |
-| [N8251](N8251-a-damaged-head-gives-up-a-restored-lane.md) | partly fixed | after a restore, one damaged head gave up a whole lane |
+| [N8251](N8251-a-damaged-head-gives-up-a-restored-lane.md) | fixed | after a restore, one damaged head gave up a whole lane |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
 | [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
 | [N5002](N5002-stated-delay-is-called-a-trouble.md) | fixed | a delay that a sender had stated was called a trouble |
@@ -837,7 +837,11 @@ read only by its author.
 | [N8101](N8101-memory-kept-work-on-a-starved-node.md) | fixed | with a large state, a node that stayed short of CPU was not relieved |
 | [N8102](N8102-shards-in-doubt-are-moved-and-cut.md) | open | after a stall that drops events, a busy cluster loses ground, and moves and cuts its shards |
 | [N8103](N8103-lanes-move-among-starved-machines.md) | open | when most machines are starved, lanes move from one to the next |
-| [N8104](N8104-twins-give-up-their-state-together.md) | open | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
+| [N8450](N8450-the-lighter-rule-is-suspended.md) | fixed | of two rules that filled the memory, the lighter could be suspended |
+| [N8451](N8451-a-twin-with-dear-rules-never-copies.md) | fixed | a twin with dear rules trailed by minutes, and did not take its leader's state |
+| [N8452](N8452-status-advises-dismissing-every-gap.md) | fixed | for a lost node, `status` advised dismissing every gap, and called no rule blind |
+| [N8453](N8453-a-restored-clusters-past-ends-too-soon.md) | fixed | after `restore`, the past ended before the applications had reached the new cluster |
+| [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
 | [N8050](N8050-a-quiet-source-holds-up-each-round.md) | fixed | a quiet source held up each round of a backlog |

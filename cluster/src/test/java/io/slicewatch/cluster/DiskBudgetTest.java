@@ -55,6 +55,32 @@ class DiskBudgetTest {
     assertThat(budget.room(50 * GIB).shareOfVerdicts(40 * GIB)).isEqualTo(shareBytes);
   }
 
+  @Test
+  void verdictsMakeWayForALargerStateOnlyOnceItHasLastedAnHour() {
+    DiskBudget budget = new DiskBudget();
+    long shareBytes = budget.room(50 * GIB).shareOfVerdicts(40 * GIB);
+
+    budget.expect(1, 2 * GIB);
+    budget.store(1, 5 * GIB);
+    for (int second = 0; second < 3500; second++) {
+      budget.tick();
+    }
+    assertThat(budget.room(45 * GIB).shareOfVerdicts(40 * GIB)).isEqualTo(shareBytes);
+
+    for (int second = 0; second < 200; second++) {
+      budget.tick();
+    }
+    assertThat(budget.room(45 * GIB).shareOfVerdicts(40 * GIB)).isEqualTo(shareBytes - 4 * GIB);
+  }
+
+  @Test
+  void butAtOnceIfNewVerdictsWouldHaveToWait() {
+    DiskRoom full = new DiskRoom(300 << 20, 0, 30 * GIB);
+
+    long freedBytes = 10 * GIB - full.shareOfVerdicts(10 * GIB);
+    assertThat(new DiskRoom(full.freeBytes() + freedBytes, 0).takesVerdicts()).isTrue();
+  }
+
   /** Shards would otherwise wait to publish, and the lanes for the shards. */
   @Test
   void verdictsThatMustWaitForRoomMakeItThemselves() {

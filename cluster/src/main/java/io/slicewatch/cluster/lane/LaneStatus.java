@@ -35,6 +35,7 @@ import tools.jackson.databind.util.StdConverter;
  * @param awaitsFinalize unused. Release 0.3.0 expects it in this message
  * @param statedDelayNsByType how long senders and relayed logs say that they may hold events
  * @param allowance null from a lane of release 0.4.0
+ * @param unaccounted the gap that the overdue nodes keep going. Release 0.4.0 tells of none
  */
 public record LaneStatus(
     int lane,
@@ -55,7 +56,8 @@ public record LaneStatus(
         List<SourceStatus> sources,
     boolean awaitsFinalize,
     Map<String, Long> statedDelayNsByType,
-    @Nullable Allowance allowance)
+    @Nullable Allowance allowance,
+    @Nullable UnaccountedPosts unaccounted)
     implements Message {
   public static final int MAX_SOURCES = 200;
 
@@ -70,6 +72,9 @@ public record LaneStatus(
    * @param usedNs how far behind the shards are, by the last that it has heard of them
    */
   public record Allowance(long usedNs, long leftNs, long leftBytes) {}
+
+  /** The posted types, and since when their gap has had no break. */
+  public record UnaccountedPosts(List<String> types, long sinceNs) {}
 
   /** Why a lane is refusing its newest events for now. */
   public enum Pressure {

@@ -29,8 +29,8 @@ public sealed interface LogMessage extends Message {
       long epoch, long end, int syncTicks, long freeBytes, int standbyRoom, boolean hearsYou)
       implements InSegment {}
 
-  /** Backup to primary: see {@link io.slicewatch.cluster.services.DiskRoom#passingBytes}. */
-  record Passing(long epoch, long bytes) implements InSegment {}
+  /** Backup to primary: the rest of its {@link io.slicewatch.cluster.services.DiskRoom}. */
+  record Passing(long epoch, long bytes, long grownBytes) implements InSegment {}
 
   /** Backup to primary: the entries from this offset on were lost on the way. */
   record Resend(long epoch, long offset) implements InSegment {}

@@ -157,12 +157,12 @@ final class LogPrimary extends Replica implements Log {
     if (message instanceof Synced synced) {
       watch.heard(synced.hearsYou());
       backupSynced = Math.max(backupSynced, synced.end());
-      backupRoom = new DiskRoom(synced.freeBytes(), backupRoom.passingBytes());
+      backupRoom = new DiskRoom(synced.freeBytes(), backupRoom.passingBytes(), backupRoom.grownBytes());
       standbyRoom = synced.standbyRoom();
       disks.backupTakes(synced.syncTicks());
       commit();
     } else if (message instanceof Passing passing) {
-      backupRoom = new DiskRoom(backupRoom.freeBytes(), passing.bytes());
+      backupRoom = new DiskRoom(backupRoom.freeBytes(), passing.bytes(), passing.grownBytes());
     } else if (message instanceof Resend resend && ticksSinceResend >= RESEND_EVERY_TICKS) {
       ticksSinceResend = 0;
       long offset = tail.committed();

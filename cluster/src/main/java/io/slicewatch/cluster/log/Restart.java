@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.log;
 
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.log.LogMessage.AskHead;
 import io.slicewatch.cluster.log.LogMessage.Fenced;
 import io.slicewatch.cluster.map.Voucher;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,14 @@ final class Restart {
     return silentTicks >= ABSENT_TICKS;
   }
 
+  /** Takes the other copy's head in place of its own, if it can be replayed from. */
+  void heard(Head other) {
+    if (contents != null && contents.head() == null && other.offset() <= contents.tail().end()) {
+      contents.tail().commitTo(other.offset());
+      contents = new FencedContents(other, contents.tail());
+    }
+  }
+
   void heard(Fenced peer) {
     peerEnd = peer.end();
     isPeerRestored = peer.restored();
@@ -61,7 +71,21 @@ final class Restart {
       boolean isHeadless = contents.head() == null;
       site.send(
           site.peer(), new Fenced(epoch, contents.tail().end(), true, isRestored, isHeadless));
+      if (awaitsHead()) {
+        site.send(site.peer(), new AskHead(epoch));
+      }
     }
+  }
+
+  /** Without a head, the longer of two restored copies would give up all of a lane's entries. */
+  private boolean awaitsHead() {
+    return contents != null
+        && contents.head() == null
+        && isRestored
+        && isPeerRestored
+        && !isPeerHeadless
+        && contents.tail().end() > peerEnd
+        && site.chain().id() != LogChain.VERDICTS;
   }
 
   /** What to seal the segment with, or null while this copy may lack a committed entry. */
@@ -72,7 +96,8 @@ final class Restart {
     // An empty disk shows nothing of how long the segment was. The restored copy seals it.
     // Of two restored copies, one without its head would give up all of a lane's entries.
     boolean yields = contents.head() == null && isPeerRestored && !(isRestored && isPeerHeadless);
-    if (yields ? contents.tail().end() > peerEnd : contents.tail().end() >= peerEnd) {
+    boolean isLongest = yields ? contents.tail().end() > peerEnd : contents.tail().end() >= peerEnd;
+    if (isLongest && !awaitsHead()) {
       boolean losesEntries = isRestored && (isPeerRestored || isPeerHeadless);
       return new FencedContents(contents.head(), contents.tail(), losesEntries);
     }

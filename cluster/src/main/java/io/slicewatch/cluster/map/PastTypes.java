@@ -31,12 +31,13 @@ public final class PastTypes {
   private PastTypes() {}
 
   /**
-   * Whether every type has a past, because applications may have run before the cluster did. Nodes
-   * below level 3 do not know {@link AppliedRules#EVERY_TYPE}.
+   * Whether every type has a past, because applications may have run before the cluster did, as
+   * they have if it was restored from a backup. Nodes below level 3 do not know {@link AppliedRules#EVERY_TYPE}.
    */
   public static boolean areAll(ClusterMap map) {
+    Map<String, String> values = map.settings().values();
     return map.level() >= Release.THIRD_LEVEL
-        && !map.settings().values().containsKey(Settings.NO_PAST);
+        && (!values.containsKey(Settings.NO_PAST) || values.containsKey(Settings.RESTORED_FROM));
   }
 
   /** The types that have a past for the next change of rules, given those that lanes have used. */

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.services;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -22,38 +21,42 @@ public final class DiskBudget {
   /** Deleted files may take this many seconds to show as free space. */
   private static final int SECONDS_TO_FREE = 10;
 
+  /** A state that stays larger for this long has grown for good, and verdicts make way for it. */
+  private static final int SECONDS_TO_SETTLE = 3600;
+
   private final Map<Long, Long> sizes = new HashMap<>();
   private final Map<Long, Long> claims = new HashMap<>();
+  private final Map<Long, Long> stored = new HashMap<>();
   private final Set<Object> starved = new HashSet<>();
   private final Map<Object, Long> passing = new HashMap<>();
 
-  /** The most that was passing in each of the last seconds. */
-  private final long[] peakBytes = new long[SECONDS_TO_FREE];
+  private final RecentExtremes passingBytes = new RecentExtremes(SECONDS_TO_FREE, 1);
 
-  private int second;
-  private long passingBytes;
-  private volatile long recentPeakBytes;
+  /** All that the copies' states take: the reserve, checkpoints and tiles. */
+  private final RecentExtremes stateBytes = new RecentExtremes(SECONDS_TO_FREE, 1);
+
+  private final RecentExtremes settledStateBytes = new RecentExtremes(SECONDS_TO_SETTLE / 60, 60);
+
   private volatile long reservedBytes;
   private volatile boolean clusterIsLow;
 
   /** What there is to draw on, given what the disk has free. */
   public DiskRoom room(long freeBytes) {
-    return new DiskRoom(Math.max(0, freeBytes - reservedBytes), recentPeakBytes);
+    long grownBytes = Math.max(0, stateBytes.most() - settledStateBytes.least());
+    return new DiskRoom(Math.max(0, freeBytes - reservedBytes), passingBytes.most(), grownBytes);
   }
 
   /** Notes how much a lane or a spill holds now. It must say 0 in the end. */
   public synchronized void hold(Object holder, long bytes) {
     Long before = bytes == 0 ? passing.remove(holder) : passing.put(holder, bytes);
-    passingBytes += bytes - (before == null ? 0 : before);
-    peakBytes[second] = Math.max(peakBytes[second], passingBytes);
-    recentPeakBytes = Math.max(recentPeakBytes, passingBytes);
+    passingBytes.set(passingBytes.latest() + bytes - (before == null ? 0 : before));
   }
 
   /** Call it once a second. */
   public synchronized void tick() {
-    second = (second + 1) % SECONDS_TO_FREE;
-    peakBytes[second] = passingBytes;
-    recentPeakBytes = Arrays.stream(peakBytes).max().orElseThrow();
+    passingBytes.tick();
+    stateBytes.tick();
+    settledStateBytes.tick();
   }
 
   /**
@@ -79,19 +82,36 @@ public final class DiskBudget {
    */
   public synchronized void expect(long copy, long bytes) {
     sizes.put(copy, bytes);
-    long total = sizes.values().stream().mapToLong(Long::longValue).sum();
-    reservedBytes = total / 2 + sizes.values().stream().mapToLong(Long::longValue).max().orElse(0);
+    reservedBytes =
+        sum(sizes) / 2 + sizes.values().stream().mapToLong(Long::longValue).max().orElse(0);
+    recountStates();
+  }
+
+  /** Notes the size of a copy's checkpoint and tiles on the disk. */
+  public synchronized void store(long copy, long bytes) {
+    stored.put(copy, bytes);
+    recountStates();
+  }
+
+  private void recountStates() {
+    long bytes = reservedBytes + sum(stored) + sum(claims);
+    stateBytes.set(bytes);
+    settledStateBytes.set(bytes);
+  }
+
+  private static long sum(Map<Long, Long> bytesByCopy) {
+    return bytesByCopy.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Whether a copy may start a checkpoint. Two that each fit alone could both stop half way. */
   public synchronized boolean claim(long copy, long freeBytes) {
     long bytes = sizes.getOrDefault(copy, 0L);
-    long claimed = claims.values().stream().mapToLong(Long::longValue).sum();
     setStarved(copy, freeBytes - bytes < LAST_BYTES);
-    if (freeBytes - claimed - bytes < LAST_BYTES) {
+    if (freeBytes - sum(claims) - bytes < LAST_BYTES) {
       return false;
     }
     claims.put(copy, bytes);
+    recountStates();
     return true;
   }
 
@@ -102,14 +122,16 @@ public final class DiskBudget {
 
   public synchronized void finished(long copy) {
     claims.remove(copy);
+    recountStates();
   }
 
   /** A copy has stopped. */
   public synchronized void forget(long copy) {
+    stored.remove(copy);
+    claims.remove(copy);
     expect(copy, 0);
     sizes.remove(copy);
     starved.remove(copy);
-    claims.remove(copy);
   }
 
   /** Whether some node's logs are short of room, which only checkpoints on every node can free. */

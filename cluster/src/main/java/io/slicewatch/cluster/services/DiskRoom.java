@@ -7,8 +7,9 @@ package io.slicewatch.cluster.services;
  *
  * @param freeBytes the free space, less what checkpoints need
  * @param passingBytes what lanes and spills hold, all of which is freed once it has been checked
+ * @param grownBytes what shards' states take beyond the least of the last hour, as after a burst
  */
-public record DiskRoom(long freeBytes, long passingBytes) {
+public record DiskRoom(long freeBytes, long passingBytes, long grownBytes) {
   /** A disk that nothing is known of yet. */
   public static final DiskRoom AMPLE = new DiskRoom(Long.MAX_VALUE / 2, 0);
 
@@ -31,6 +32,11 @@ public record DiskRoom(long freeBytes, long passingBytes) {
 
   /** How far verdicts may eat into their reserve while they wait for old ones to be deleted. */
   private static final long VERDICT_OVERDRAFT_BYTES = 128L << 20;
+
+  /** One whose shards have not grown, or for a reader to whom that is of no concern. */
+  public DiskRoom(long freeBytes, long passingBytes) {
+    this(freeBytes, passingBytes, 0);
+  }
 
   /**
    * What a backlog may still take. It leaves room for half as much again as the disk holds, since
@@ -85,10 +91,13 @@ public record DiskRoom(long freeBytes, long passingBytes) {
 
   /**
    * The most that verdicts may hold: as much as they leave to the lanes, after the reserve. What
-   * the lanes have taken of that part does not count, so a backlog costs no verdict.
+   * the lanes have taken of that part does not count, so a backlog costs no verdict. Nor does a
+   * state that has only just grown, while new verdicts need not wait because of it.
    */
   public long shareOfVerdicts(long heldBytes) {
-    long halfBytes = (heldBytes + freeBytes + passingBytes - VERDICT_RESERVE_BYTES) / 2;
+    long sharedBytes = heldBytes + freeBytes + passingBytes - VERDICT_RESERVE_BYTES;
+    long halfBytes =
+        Math.min((sharedBytes + grownBytes) / 2, sharedBytes + VERDICT_OVERDRAFT_BYTES * 3 / 4);
     long fittingBytes = heldBytes + freeBytes - VERDICTS_LEAVE_BYTES;
     return Math.max(LEAST_VERDICT_BYTES, Math.min(halfBytes, fittingBytes));
   }

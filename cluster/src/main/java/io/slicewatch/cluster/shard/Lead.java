@@ -100,10 +100,10 @@ final class Lead {
         other -> nowNs - other.advancedNs < ANSWERS_NS ? LEVEL_IN_BACKLOG_NS : LEVEL_NS);
   }
 
-  /** Whether a live twin was, when it was last heard, so far behind as to be spare no longer. */
+  /** Whether a live twin was, when it was last heard, so far behind that it may want a state. */
   boolean hasLeftBehind(long twin, long reachedNs) {
     Other other = others.get(twin);
-    return other != null && other.relation.live && reachedNs - other.reachedNs >= MOST_TRAIL_NS;
+    return other != null && other.relation.live && reachedNs - other.reachedNs >= CopyingCost.LONG_TRAIL_NS;
   }
 
   /** How far the furthest live twin was when it was last heard. */

@@ -7,7 +7,7 @@ import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.syntax.TeamNames;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -80,13 +80,14 @@ final class RuleShares {
   private List<Integer> running = List.of();
 
   /**
-   * Takes stock after some time, and returns the rules to suspend, each with its reason.
+   * Takes stock after some time, and returns the rules to suspend, each with its reason. Of
+   * those that fill the memory, the heaviest comes first.
    *
    * @param isOutOfMemory whether the copy is stuck for want of memory, and takes a large part of it
    */
   Map<String, String> review(
       Engine engine, IntToLongFunction frontierNs, boolean isOutOfMemory, long elapsedNs) {
-    Map<Integer, Account> next = new HashMap<>();
+    Map<Integer, Account> next = new TreeMap<>();
     List<RuleVersion> furthestFirst =
         engine.program().rules().stream()
             .filter(rule -> rule.untilNs() == Long.MAX_VALUE)
@@ -112,7 +113,7 @@ final class RuleShares {
     List<Integer> ranBefore = running;
     running = furthestFirst.stream().map(RuleVersion::index).sorted().toList();
     fullNs = isOutOfMemory && running.equals(ranBefore) ? fullNs + elapsedNs : 0;
-    Map<String, String> reasons = new TreeMap<>();
+    Map<String, String> reasons = new LinkedHashMap<>();
     for (Account each : next.values()) {
       RuleVersion rule = engine.program().rule(each.stats.rule());
       if (rule.untilNs() == Long.MAX_VALUE

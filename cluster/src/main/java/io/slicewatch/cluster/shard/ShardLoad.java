@@ -21,7 +21,7 @@ import java.util.Map;
  * @param runawayStopsNs by index, the first time that is yet to be judged for each version that has
  *     been removed and is still in a storm
  * @param change the newest that it knows to be in force
- * @param rulesToSuspend each with its reason. See {@link RuleShares}
+ * @param rulesToSuspend each with its reason, the most urgent first. See {@link RuleShares}
  * @param useByRule what each rule uses whose team has a quota of instances or steps
  * @param hasGivenUp whether it has abandoned a rule that is in force. See {@link RuleCrashes}
  * @param heldRows see {@code Engine.heldRows}. It is 0 only from releases before 0.5.0

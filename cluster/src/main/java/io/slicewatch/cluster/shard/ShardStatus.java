@@ -36,7 +36,7 @@ public record ShardStatus(
     List<ShardLoad.HotKey> hotKeys)
     implements Message {
 
-  /** Starts the phase of a copy that has no state of its own, and asks another for it. */
+  /** Starts the phase of a copy that has no way to a state but to ask another for it. */
   public static final String FETCHING = "fetching its state";
 
   /** Asks a copy for its status. */

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import java.util.function.BooleanSupplier;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -84,7 +85,10 @@ final class StateRecovery {
   /** A twin that has only just caught up refuses now and then, so it is asked for some seconds. */
   private boolean awaitsTwin;
 
-  private boolean replacesLateState;
+  private boolean isUrgent;
+
+  /** Has the copy go on with the state that was to be replaced, and tells whether it still can. */
+  private BooleanSupplier resumes = () -> false;
 
   /** The checkpoints to go back to if the twin does not come through. */
   private List<Long> fallback = List.of();
@@ -114,9 +118,14 @@ final class StateRecovery {
     after(delayNs, this::start);
   }
 
-  /** Starts with a twin's state, and goes back to its own checkpoint only if that fails. */
-  void startFrom(ShardCopy twin, Map<Integer, Long> reported, boolean isTwinLate) {
-    replacesLateState = isTwinLate;
+  /**
+   * Starts with a twin's state. If that fails, it ends where {@code resumes} returns true, and
+   * otherwise goes back to its own checkpoint.
+   */
+  void startFrom(
+      ShardCopy twin, Map<Integer, Long> reported, boolean isUrgent, BooleanSupplier resumes) {
+    this.resumes = resumes;
+    this.isUrgent = isUrgent;
     ownOffsets = reported;
     awaitsTwin = true;
     triedTwin = true;
@@ -290,7 +299,12 @@ final class StateRecovery {
   }
 
   private void fetch(ShardCopy donor, PositionRange range) {
-    phase = ShardStatus.FETCHING + " from copy %d on node %d".formatted(donor.id(), donor.node());
+    phase =
+        "%s from copy %d on node %d"
+            .formatted(
+                fallback.isEmpty() ? ShardStatus.FETCHING : "taking a newer state",
+                donor.id(),
+                donor.node());
     long id = site.context.random().nextLong();
     transfer = new Transfer(id, donor, range, new StateReader(site, range));
     ask(transfer);
@@ -320,7 +334,8 @@ final class StateRecovery {
 
   private void ask(Transfer current) {
     if (current.tries++ >= StateSender.patienceNs(current.page) / RETRY_NS
-        || site.map().shard(current.donor.id()) == null) {
+        || site.map().shard(current.donor.id()) == null
+        || (!fallback.isEmpty() && !isUp(current.donor))) {
       fail(current, "it does not answer");
     } else {
       request(current);
@@ -341,14 +356,14 @@ final class StateRecovery {
 
   /**
    * A new copy gives way to live checking, but see {@link TurnSchedule#isQuickToCut}. A twin that
-   * has given up its own state does not while alerts are late anyway.
+   * catches up does not while alerts are late anyway, or if the state is small.
    */
   private void requestNext(Transfer current, long nowNs) {
     long restNs = site.services.cpuPriority().restNs(current.lastPageTookNs, nowNs);
     boolean isQuickPiece =
         !ShardSite.rangeOf(current.donor).equals(current.range)
             && TurnSchedule.isQuickToCut(current.reader.tileBytes());
-    if (restNs > 0 && !isQuickPiece && !replacesLateState) {
+    if (restNs > 0 && !isQuickPiece && !isUrgent) {
       after(restNs, () -> request(current));
     } else {
       request(current);
@@ -440,10 +455,14 @@ final class StateRecovery {
 
   private void fail(Transfer current, String why) {
     awaitsTwin = false;
-    replacesLateState = false;
+    isUrgent = false;
     Shard.LOG.debug("{} got no state from copy {}: {}", site, current.donor.id(), why);
     current.reader.close();
     transfer = null;
+    if (resumes.getAsBoolean()) {
+      cancel();
+      return;
+    }
     failures++;
     long pauseNs = hasAnotherChoice(current.donor) ? 0 : PAUSE_NS;
     failuresByDonor.merge(current.donor.id(), 1, Integer::sum);
@@ -471,6 +490,7 @@ final class StateRecovery {
   /** Frees what has been gathered, when the copy stops. */
   void close() {
     closed = true;
+    cancel();
     parts.forEach(part -> part.engine().close());
     if (loading != null) {
       loading.close();

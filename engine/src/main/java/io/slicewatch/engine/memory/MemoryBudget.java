@@ -69,6 +69,12 @@ public final class MemoryBudget {
     return stateBytes.get() > bytes / 2;
   }
 
+  /** Tells whether a state that is not needed may stay, since no row is about to go to disk. */
+  public boolean hasRoomToSpare() {
+    return stateBytes.get() < bytes - bytes / 8
+        && heapBytes.get() < mostHeapBytes - mostHeapBytes / 4;
+  }
+
   /** Tells whether idle rows must go to disk, even from an engine that is within its allowance. */
   public boolean isFull() {
     return residentBytes.get() > bytes;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A rule that uses the events of a source whose gap is open.
+ * A rule that uses the events of a source whose gap is open, or that an {@link OverdueNode} may hold.
  *
  * @param until what ends that, in words that follow "blind until"
  * @param silentMs how long the longest silent of those sources has been so
@@ -14,7 +14,7 @@ import java.util.Map;
 record BlindRule(String rule, String until, long silentMs) {
   private static final int SOURCES_NAMED = 3;
 
-  static List<BlindRule> of(List<SourceView> sources, RulesInForce rules) {
+  static List<BlindRule> of(List<SourceView> sources, List<OverdueNode> nodes, RulesInForce rules) {
     Map<String, List<SourceView>> byRule = new LinkedHashMap<>();
     for (SourceView source : sources) {
       if (source.hasOpenGap()) {
@@ -23,7 +23,20 @@ record BlindRule(String rule, String until, long silentMs) {
             .forEach(rule -> byRule.computeIfAbsent(rule, _ -> new ArrayList<>()).add(source));
       }
     }
-    return byRule.entrySet().stream().map(rule -> of(rule.getKey(), rule.getValue())).toList();
+    Map<String, BlindRule> blind = new LinkedHashMap<>();
+    byRule.forEach((rule, silent) -> blind.put(rule, of(rule, silent)));
+    for (OverdueNode node : nodes) {
+      String until = node.name() + " is back or drained";
+      rules
+          .using(node.types())
+          .forEach(
+              rule -> blind.merge(rule, new BlindRule(rule, until, node.silentMs()), BlindRule::and));
+    }
+    return List.copyOf(blind.values());
+  }
+
+  private BlindRule and(BlindRule other) {
+    return new BlindRule(rule, until + ", and " + other.until, Math.max(silentMs, other.silentMs));
   }
 
   private static BlindRule of(String rule, List<SourceView> silent) {

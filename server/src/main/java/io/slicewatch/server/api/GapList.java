@@ -77,6 +77,7 @@ final class GapList {
             .collect(Collectors.groupingBy(source -> Gap.formatId(source.gapId())));
     List<Row> rows = new ArrayList<>();
     open.forEach((id, sources) -> rows.add(openRow(id, sources, rules)));
+    OverdueNode.of(lanes).forEach(node -> rows.add(openRow(node, rules)));
     named.reversed().values().stream()
         .filter(mentions -> !open.containsKey(mentions.gap.id()))
         .forEach(mentions -> rows.add(closedRow(mentions)));
@@ -113,6 +114,19 @@ final class GapList {
         rules.using(
             sources.stream().flatMap(source -> source.types().stream()).distinct().toList()),
         mentions == null ? 0 : mentions.verdicts);
+  }
+
+  /** Its pieces have the IDs, and dismissing one of those does not end it. */
+  private static Row openRow(OverdueNode node, RulesInForce rules) {
+    return new Row(
+        "node-" + node.node(),
+        "open",
+        AnswerText.of(Gap.Reason.DELAYED),
+        List.of(node.name()),
+        AnswerText.time(node.sinceNs()),
+        null,
+        rules.using(node.types()),
+        0);
   }
 
   private static Row closedRow(Mentions mentions) {

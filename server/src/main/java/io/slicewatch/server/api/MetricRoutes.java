@@ -59,12 +59,13 @@ final class MetricRoutes {
         "Stored verdicts. Each node that holds the verdict log counts them all, so take the max.",
         verdicts.read(survey, rules));
     List<SourceView> sources = SourceView.of(survey.lanes().values(), rules);
-    Samples blind = Samples.of(BlindRule.of(sources, rules).size());
+    List<OverdueNode> nodes = OverdueNode.of(survey.lanes().values());
+    Samples blind = Samples.of(BlindRule.of(sources, nodes, rules).size());
     out.gauge(
         "blind_rules", "Rules that a silent source of this node's lanes leaves blind.", blind);
     long open =
         sources.stream().filter(SourceView::hasOpenGap).map(SourceView::gap).distinct().count();
-    out.gauge("gaps_open", "Open gaps of this node's lanes.", Samples.of((double) open));
+    out.gauge("gaps_open", "Open gaps of this node's lanes.", Samples.of((double) open + nodes.size()));
   }
 
   private static void addCluster(MetricFamilies out, Survey survey) {

@@ -372,7 +372,7 @@ final class StatusWaits {
       String posts =
           "posted types have a gap until node %d accounts for its posts. If it is lost for good, drain it"
               .formatted(node);
-      waits.add(Wait.onNodes(posts, List.of(node), "slicewatch gaps dismiss --all"));
+      waits.add(Wait.onNodes(posts, List.of(node), "slicewatch node drain " + node));
     }
   }
 

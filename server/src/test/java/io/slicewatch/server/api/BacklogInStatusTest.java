@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.rules.RuleSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.clock.ClusterClock;
@@ -37,14 +38,33 @@ class BacklogInStatusTest implements ClusterClock {
 
   @Test
   void theLanesTellOfTheBacklogOfAShardWhoseCopiesAreAllDown() {
-    LaneStatus lane =
-        new LaneStatus(
+    assertThat(reasons(Map.of(0, lane(List.of())), Map.of(), List.of()))
+        .contains(
+            "checking is 40 s behind, and stands still. The backlog may grow by 565 s, or by 1024 MiB on the fullest disk");
+  }
+
+  /** Dismissing every gap would also release the suspects of applications that died with it. */
+  @Test
+  void aNodeThatOwesItsPostsIsToBeDrainedAndBlindsRulesUntilThen() {
+    LaneStatus lane = lane(List.of(3));
+    RuleSet rules =
+        RuleSet.compile("event paid(id: key) rule r per id { expect paid at most once in any 1s }");
+
+    assertThat(waits(Map.of(0, lane), Map.of(), List.of()))
+        .map(StatusWaits.Wait::command)
+        .containsOnly(null, "slicewatch node drain 3");
+    assertThat(BlindRule.of(List.of(), OverdueNode.of(List.of(lane)), new RulesInForce(rules)))
+        .containsExactly(new BlindRule("r", "node 3 is back or drained", 9000));
+  }
+
+  private LaneStatus lane(List<Integer> overdueNodes) {
+    return new LaneStatus(
             0,
             nowNs(),
             new LaneFrontier(nowNs(), Map.of(), 0, 0),
             LaneStatus.Pressure.NONE,
             false,
-            List.of(),
+            overdueNodes,
             0,
             0,
             0,
@@ -56,11 +76,8 @@ class BacklogInStatusTest implements ClusterClock {
             List.of(),
             false,
             Map.of(),
-            new LaneStatus.Allowance(40_000 * MS, 565_000 * MS, 1 << 30));
-
-    assertThat(reasons(Map.of(0, lane), Map.of(), List.of()))
-        .contains(
-            "checking is 40 s behind, and stands still. The backlog may grow by 565 s, or by 1024 MiB on the fullest disk");
+            new LaneStatus.Allowance(40_000 * MS, 565_000 * MS, 1 << 30),
+            new LaneStatus.UnaccountedPosts(List.of("paid"), nowNs() - 9000 * MS));
   }
 
   private List<String> reasons(long leadingLagMs, long ruleLagMs) {
@@ -71,6 +88,11 @@ class BacklogInStatusTest implements ClusterClock {
   }
 
   private List<String> reasons(
+      Map<Integer, LaneStatus> lanes, Map<Long, ShardStatus> shards, List<RuleView> rules) {
+    return waits(lanes, shards, rules).stream().map(StatusWaits.Wait::reason).toList();
+  }
+
+  private List<StatusWaits.Wait> waits(
       Map<Integer, LaneStatus> lanes, Map<Long, ShardStatus> shards, List<RuleView> rules) {
     ClusterMap map =
         ClusterMap.empty(Settings.defaults(1))
@@ -94,7 +116,7 @@ class BacklogInStatusTest implements ClusterClock {
             shards,
             Map.of(),
             null);
-    return StatusWaits.of(survey, List.of(), rules).stream().map(StatusWaits.Wait::reason).toList();
+    return StatusWaits.of(survey, List.of(), rules);
   }
 
   @Override

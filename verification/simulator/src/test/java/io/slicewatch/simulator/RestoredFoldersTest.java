@@ -1,5 +1,8 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorRequest;
@@ -101,25 +104,90 @@ class RestoredFoldersTest extends ClusterScenario {
   void aLaneKeepsItsEntriesThoughOneCopysHeadIsDamaged(int role) {
     LogChain lane = cluster.map().log(0);
     int node = lane.open().holders().get(role);
-    List<FakeDisk.Image> copies = new ArrayList<>(copy());
-    Map<String, byte[]> files = new TreeMap<>(copies.get(node).files());
-    files.replaceAll((path, bytes) -> path.matches("log/0/.*/head") ? new byte[9] : bytes);
-    copies.set(node, new FakeDisk.Image(files));
-    List<Long> lostFrom = new ArrayList<>();
-    cluster.onNewMap(map ->
-        map.log(0).segments().stream()
-            .flatMap(segment -> Stream.ofNullable(segment.loss()))
-            .forEach(loss -> lostFrom.add(loss.fromOffset())));
+    List<FakeDisk.Image> copies = copy();
+    copies.set(node, withDamagedHeads(copies.get(node)));
+    List<Long> lostFrom = startsOfLosses(0);
 
     putBack(copies);
 
     assertThat(lostFrom).isNotEmpty().allMatch(offset -> offset > lane.trimOffset());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void soItDoesIfThatCopyIsTheLonger(int role) {
+    LogChain lane = cluster.map().log(0);
+    int node = lane.open().holders().get(role);
+    Application own = sourceOfLane(0);
+    List<FakeDisk.Image> older = images();
+    cluster.world().network().setFilter((_, _, message) -> message instanceof Delivery);
+    own.emit("bad", Map.of("case", "unchecked"));
+    run(2_000);
+    older.set(node, withDamagedHeads(images().get(node)));
+    cluster.restore(older);
+    cluster.world().network().setFilter((_, _, _) -> false);
+    run(20_000);
+
+    assertThat(subscriber.verdicts()).anyMatch(v -> v.binding().containsValue("unchecked"));
+  }
+
+  /** The other copy's head is then of no use beyond its own end. */
+  @Test
+  void aLaneGoesOnThoughNeitherCopyHasWhatLiesBetweenThem() {
+    int node = cluster.map().log(0).primary().node();
+    Application own = sourceOfLane(0);
+    List<FakeDisk.Image> older = images();
+    run(400_000);
+    older.set(node, withDamagedHeads(images().get(node)));
+    List<Long> lostFrom = startsOfLosses(0);
+    putBack(older);
+    run(20_000);
+    own.emit("bad", Map.of("case", "after"));
+    run(10_000);
+
+    assertThat(violated()).containsExactly("after");
+    assertThat(lostFrom).isNotEmpty().allMatch(offset -> offset > 0);
+  }
+
+  private Application sourceOfLane(int lane) {
+    for (int i = 0; ; i++) {
+      Application next = connect("own" + i, "bad");
+      LaneStatus status =
+          (LaneStatus)
+              operator
+                  .await(
+                      cluster.map().log(lane).primary(),
+                      new LaneMessage.Query(true),
+                      Duration.ofSeconds(5))
+                  .orElseThrow();
+      if (status.sources().stream().anyMatch(each -> each.name().equals(next.name()))) {
+        return next;
+      }
+    }
+  }
+
+  private static FakeDisk.Image withDamagedHeads(FakeDisk.Image image) {
+    Map<String, byte[]> files = new TreeMap<>(image.files());
+    files.replaceAll((path, bytes) -> path.matches("log/0/.*/head") ? new byte[9] : bytes);
+    return new FakeDisk.Image(files);
+  }
+
+  private List<Long> startsOfLosses(int lane) {
+    List<Long> lostFrom = new ArrayList<>();
+    cluster.onNewMap(map ->
+        map.log(lane).segments().stream()
+            .flatMap(segment -> Stream.ofNullable(segment.loss()))
+            .forEach(loss -> lostFrom.add(loss.fromOffset())));
+    return lostFrom;
+  }
+
+  private List<FakeDisk.Image> images() {
+    return new ArrayList<>(cluster.hosts().stream().map(host -> host.disk().image()).toList());
+  }
+
   private List<FakeDisk.Image> copy() {
     cluster.hosts().forEach(Host::losePower);
-    List<FakeDisk.Image> copies =
-        cluster.hosts().stream().map(host -> host.disk().image()).toList();
+    List<FakeDisk.Image> copies = images();
     cluster.hosts().forEach(cluster::boot);
     run(10_000);
     return copies;

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control.balance;
 
+import java.util.LinkedHashMap;
 import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
 import io.slicewatch.cluster.feed.RouteSample;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -222,9 +223,12 @@ public final class LoadHistory {
     return drained;
   }
 
-  /** The rules that every live copy of some range wants suspended, knowing the newest change. */
+  /**
+   * The rules that every live copy of some range wants suspended, knowing the newest change. They
+   * are in the order in which the range's first copy names them.
+   */
   public Map<String, String> rulesToSuspend(ClusterMap map) {
-    Map<String, String> reasons = new TreeMap<>();
+    Map<String, String> reasons = new LinkedHashMap<>();
     wantedByARange(
             map, load -> load.change() == map.inForce().number() ? load.rulesToSuspend() : Map.of())
         .forEach(rule -> reasons.put(rule.getKey(), rule.getValue()));

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.shard;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorReply;
@@ -69,6 +70,28 @@ class FirstDayTest {
       assertThat(rig.violated("paid", "order"))
           .isEqualTo(isGap ? List.of("late") : List.of("early", "late"));
       assertThat(suspects(rig)).isEqualTo(isGap ? List.of("early") : List.of());
+    }
+  }
+
+  /** Whatever the cluster before it had accepted, the applications have yet to reach this one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesInAClusterThatWasRestoredFromABackup(boolean noPast) {
+    try (ShardRig rig = cluster(noPast)) {
+      rig.operator.await(OperatorRequest.SetValue.of(Settings.RESTORED_FROM, "a backup"));
+      rig.operator.await(new OperatorRequest.ApplyRules(Map.of("all", ""), false, false));
+      rig.run(5);
+      apply(rig, false, false);
+      rig.run(40);
+      var shop = rig.source("shop", "refunded");
+      rig.run(1);
+      shop.emit("refunded", Map.of("order", "early"));
+      rig.run(25);
+      shop.emit("refunded", Map.of("order", "late"));
+      rig.run(3);
+
+      assertThat(rig.violated("paid", "order")).containsExactly("late");
+      assertThat(suspects(rig)).containsExactly("early");
     }
   }
 

@@ -80,6 +80,20 @@ class ShareOfMemoryTest {
     assertThat(suspended()).containsOnlyKeys("logins");
   }
 
+  /** Copies name one more rule every 10 s, and the lighter one here is the first by its name. */
+  @Test
+  void theHeaviestGoesFirstThoughTheControllerHearsOfItLate() {
+    rig.cluster.hosts().forEach(host -> host.disk().setTileReserve(Long.MAX_VALUE));
+    fillMemory(6000);
+    rig.run(55);
+    rig.world.network().isolate(0);
+    rig.run(25);
+    rig.world.network().healAll();
+    rig.run(30);
+
+    assertThat(suspended()).containsOnlyKeys("visitors");
+  }
+
   @Test
   void noRuleIsSuspendedForMemoryThatSomethingElseHasFilled() {
     rig.play(12_000, 2, i -> shop.emit("visit", Map.of("id", "v" + i)));

@@ -20,7 +20,6 @@ import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -178,7 +177,6 @@ class SmallDisksTest {
    * A rule that remembers the burst takes memory for it, and so more room is kept for checkpoints.
    */
   @Test
-  @KnownBug("N7305")
   void norDoInstancesThatSoonEnd() {
     assertABurstCostsNoVerdict(
         """

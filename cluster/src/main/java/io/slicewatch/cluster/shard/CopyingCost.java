@@ -1,0 +1,69 @@
+package io.slicewatch.cluster.shard;
+
+import java.util.concurrent.TimeUnit;
+
+/** Weighs the CPU that a trailing copy needs for the log against that for its twin's state. */
+final class CopyingCost {
+  /** A shorter trail is soon worked off. */
+  static final long LONG_TRAIL_NS = TimeUnit.SECONDS.toNanos(45);
+
+  /** A state is copied at about 90 MB/s. */
+  private static final int NS_A_STATE_BYTE = 11;
+
+  /** Replaying an event costs at least about what copying this much state does. */
+  private static final int STATE_BYTES_AN_EVENT = 128;
+
+  /** Spare work may have this part of the time, however late alerts are. */
+  private static final int SPARE_PARTS = 16;
+
+  private static final long MEASURED_NS = TimeUnit.SECONDS.toNanos(2);
+
+  enum Choice {
+    REPLAY,
+    COPY,
+    /** The state costs so little, beside the events that it stands for, that no alert waits. */
+    COPY_AT_ONCE
+  }
+
+  private final long firstCutNs;
+  private long measuredFromNs;
+  private long measuredFromCpuNs;
+  private double eventsPerNs;
+
+  /** The CPU time that a stretch of event time has lately taken, over its length. */
+  private double cores;
+
+  CopyingCost(long firstCutNs, long cpuNs) {
+    this.firstCutNs = firstCutNs;
+    this.measuredFromNs = firstCutNs;
+    this.measuredFromCpuNs = cpuNs;
+  }
+
+  /** Takes the copy's cut, and all the events and CPU time that it has had. */
+  void reached(long cutNs, long events, long cpuNs) {
+    // Events are counted before the cut passes them, so a copy that has only just loaded its state
+    // would otherwise take their rate for huge, and fetch its state again and again.
+    eventsPerNs = events / (Math.max(0, (double) cutNs - firstCutNs) + LONG_TRAIL_NS);
+    if (cutNs - measuredFromNs >= MEASURED_NS) {
+      cores = (double) (cpuNs - measuredFromCpuNs) / (double) (cutNs - measuredFromNs);
+      measuredFromNs = cutNs;
+      measuredFromCpuNs = cpuNs;
+    }
+  }
+
+  /**
+   * @param transferNs how long the last transfer took. A state is that old when it has arrived
+   * @param isDue whether copying may take time from the leader
+   */
+  Choice choose(long trailNs, long stateBytes, long transferNs, boolean isDue) {
+    if (trailNs <= Math.max(LONG_TRAIL_NS, 2 * transferNs)) {
+      return Choice.REPLAY;
+    }
+    double copyingNs = (double) stateBytes * NS_A_STATE_BYTE;
+    if (trailNs * cores > SPARE_PARTS * copyingNs) {
+      return Choice.COPY_AT_ONCE;
+    }
+    double leastCores = eventsPerNs * STATE_BYTES_AN_EVENT * NS_A_STATE_BYTE;
+    return isDue && trailNs * Math.max(cores, leastCores) > copyingNs ? Choice.COPY : Choice.REPLAY;
+  }
+}
