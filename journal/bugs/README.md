@@ -702,7 +702,7 @@ read only by its author.
 | [N6950](N6950-otlp-retry-after-a-failover.md) | fixed | a retried OpenTelemetry log counted twice after a failover |
 | [N6951](N6951-late-event-cancels-later-failures.md) | fixed | a late event cancels held violations that it cannot have prevented |
 | [N6952](N6952-backtest-reads-behind-a-slow-disk.md) | fixed | the simulator's backtest gave up behind a slow disk's queue |
-| [N6953](N6953-twins-list-lost-entries-differently.md) | open | twins list different gaps for one suspect after a lane has lost entries |
+| [N6953](N6953-twins-list-lost-entries-differently.md) | fixed | twins list different gaps for one suspect after a lane has lost entries |
 | [N6954](N6954-scout-forgets-a-newer-event.md) | fixed | the scout forgot an event, and reported a false violation |
 | [N6600](N6600-a-stopped-feed-rests-for-half-of-the-stop.md) | fixed | after a pause of 60 s, checking stood still for 30 s more |
 | [N6601](N6601-a-long-collection-is-taken-for-a-failure.md) | fixed | in a backlog, a long garbage collection was taken for a node's failure |
@@ -724,7 +724,7 @@ read only by its author.
 | [N7017](N7017-a-resting-twin-is-taken-for-a-level-one.md) | fixed | a resting twin was taken for a level one |
 | [N7018](N7018-plain-rotation-makes-gaps.md) | fixed | plain rotation made gaps, once the log agent proved its files |
 | [N7019](N7019-a-live-log-is-judged-by-its-name.md) | fixed | a live log was taken for a rotated one, or for another's successor, by its name |
-| [N7020](N7020-a-numbered-log-is-taken-for-a-copy.md) | open | a numbered log that starts beside a busy one is taken for its copy |
+| [N7020](N7020-a-numbered-log-is-taken-for-a-copy.md) | fixed | a numbered log that starts beside a busy one is taken for its copy |
 | [N7021](N7021-a-full-disk-freezes-a-stated-delay.md) | fixed | a full disk freezes a stated delay, and the cluster does not recover |
 | [N7100](N7100-losses-of-the-core-hide-a-slow-clock.md) | fixed | losing its core hid a slow clock from an emitter |
 | [N7101](N7101-a-node-that-is-behind-keeps-no-events.md) | fixed | a node that was behind said that the cluster keeps no events |
@@ -744,7 +744,7 @@ read only by its author.
 | [N7403](N7403-relayed-loss-makes-a-gap-in-1970.md) | fixed | a relayed loss makes a `clock` gap in 1970, or at the last reboot |
 | [N7404](N7404-unended-line-holds-a-hosts-rules.md) | fixed | one unended line holds all of a host's rules |
 | [N7405](N7405-odd-name-ends-the-agent-and-files-stay-open.md) | fixed | a file's name ends the agent, and finished files stay open |
-| [N7406](N7406-log-is-deleted-under-its-writer-unwatched.md) | open | a log is deleted while the agent is down, and its writer keeps it |
+| [N7406](N7406-log-is-deleted-under-its-writer-unwatched.md) | partly fixed | a log is deleted while the agent is down, and its writer keeps it |
 | [N7500](N7500-stated-wait-doubts-every-type.md) | fixed | one client's `waited_ms` put every posted type in doubt, and could be lost |
 | [N7501](N7501-node-behind-on-rules-refuses.md) | fixed | a node that was behind on the rules refused a right post, with no gap |
 | [N7502](N7502-drain-blinds-posted-types.md) | fixed | a planned drain was a gap of 17 s for posted types |
@@ -764,6 +764,13 @@ read only by its author.
 | [N7609](N7609-acknowledging-gets-404.md) | fixed | acknowledging a stored violation got a 404 |
 | [N7610](N7610-a-backtest-calls-a-failure-removed.md) | fixed | a backtest's diff said that an edit removed a failure which the new text has too |
 | [N7611](N7611-a-team-resumes-past-its-quota.md) | fixed | a team could resume a rule that its quota had suspended |
+| [N8600](N8600-idle-logs-that-come-back-are-read-again.md) | fixed | idle rotated logs that left a listing and came back were read again |
+| [N8601](N8601-a-log-comes-and-goes-while-the-agent-is-down.md) | partly fixed | a log that came and went while the agent was down left no gap |
+| [N8602](N8602-alertmanager-pages-again-for-what-is-over.md) | fixed | after a failover, Alertmanager paged again for violations that were over |
+| [N8603](N8603-a-status-page-that-hangs-holds-up-alerts.md) | fixed | a status page that hung held up Alertmanager's violations |
+| [N8604](N8604-three-rules-get-fewer-pages.md) | fixed | with three or more rules in one notification, each got fewer than 10 alerts from PagerDuty |
+| [N8605](N8605-a-paused-courier-opens-pages-again.md) | fixed | a courier that had been paused opened resolved alerts in PagerDuty again, for good |
+| [N8606](N8606-a-node-with-no-leader-ends-anothers-trouble.md) | fixed | a node with no leader resolved the alert of a trouble that lasted |
 | [N7700](N7700-retry-counts-part-of-a-record-twice.md) | fixed | an OpenTelemetry retry counted part of a record twice |
 | [N7701](N7701-live-spool-is-adopted.md) | fixed | a live Java emitter's spool was adopted once its lock was deleted |
 | [N7702](N7702-live-hosts-retires-too-much.md) | fixed | `sources retire --live-hosts` retired bridges, and sources of listed places |
@@ -782,6 +789,10 @@ read only by its author.
 | [N8003](N8003-rounds-of-credit-wait-for-readings.md) | fixed | rounds of credit waited for a few sources' readings of the clock |
 | [N8004](N8004-a-short-wait-left-a-new-agent-late.md) | fixed | with a shorter wait for newcomers, a new agent's first event was late |
 | [N8250](N8250-a-stated-wait-counts-twice.md) | fixed | a stated wait behind a slow answer counted twice, and made a gap |
+| [N8400](N8400-lost-entries-hid-only-the-lagging-types.md) | fixed | after a restore, a lane's gap covered only the types that had lagged |
+| [N8401](N8401-an-expired-violation-is-not-withdrawn.md) | fixed | a false violation stood because it had expired |
+| [N8402](N8402-the-simulated-operator-gave-a-false-time-of-death.md) | fixed | the simulator's operator gave a false time of death |
+| [N8403](N8403-a-sum-that-nothing-reads-freezes-a-key.md) | fixed | a window's sum that nothing read put its key in doubt for good |
 | [N8251](N8251-a-damaged-head-gives-up-a-restored-lane.md) | fixed | after a restore, one damaged head gave up a whole lane |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
 | [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
