@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.shard;
 
+import io.slicewatch.rules.RuleSet;
 import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -77,13 +78,13 @@ class FirstDayTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void soItDoesInAClusterThatWasRestoredFromABackup(boolean noPast) {
-    try (ShardRig rig = cluster(noPast)) {
+    try (ShardRig rig = new ShardRig("event other(id: key)")) {
+      rig.operator.await(OperatorRequest.SetValue.of(Settings.NO_PAST, noPast ? "" : null));
       rig.operator.await(OperatorRequest.SetValue.of(Settings.RESTORED_FROM, "a backup"));
-      rig.operator.await(new OperatorRequest.ApplyRules(Map.of("all", ""), false, false));
-      rig.run(5);
+      rig.run(1);
       apply(rig, false, false);
       rig.run(40);
-      var shop = rig.source("shop", "refunded");
+      var shop = rig.source("shop", List.of(RuleSet.compile(EVENTS).event("refunded")));
       rig.run(1);
       shop.emit("refunded", Map.of("order", "early"));
       rig.run(25);
