@@ -157,7 +157,8 @@ final class LogPrimary extends Replica implements Log {
     if (message instanceof Synced synced) {
       watch.heard(synced.hearsYou());
       backupSynced = Math.max(backupSynced, synced.end());
-      backupRoom = new DiskRoom(synced.freeBytes(), backupRoom.passingBytes(), backupRoom.grownBytes());
+      backupRoom =
+          new DiskRoom(synced.freeBytes(), backupRoom.passingBytes(), backupRoom.grownBytes());
       standbyRoom = synced.standbyRoom();
       disks.backupTakes(synced.syncTicks());
       commit();

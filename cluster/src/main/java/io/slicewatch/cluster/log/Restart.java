@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.log;
 
-import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.log.LogMessage.AskHead;
 import io.slicewatch.cluster.log.LogMessage.Fenced;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Voucher;
 import org.jspecify.annotations.Nullable;
 

@@ -32,7 +32,8 @@ public final class PastTypes {
 
   /**
    * Whether every type has a past, because applications may have run before the cluster did, as
-   * they have if it was restored from a backup. Nodes below level 3 do not know {@link AppliedRules#EVERY_TYPE}.
+   * they have if it was restored from a backup. Nodes below level 3 do not know {@link
+   * AppliedRules#EVERY_TYPE}.
    */
   public static boolean areAll(ClusterMap map) {
     Map<String, String> values = map.settings().values();

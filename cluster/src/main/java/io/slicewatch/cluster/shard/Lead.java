@@ -103,7 +103,9 @@ final class Lead {
   /** Whether a live twin was, when it was last heard, so far behind that it may want a state. */
   boolean hasLeftBehind(long twin, long reachedNs) {
     Other other = others.get(twin);
-    return other != null && other.relation.live && reachedNs - other.reachedNs >= CopyingCost.LONG_TRAIL_NS;
+    return other != null
+        && other.relation.live
+        && reachedNs - other.reachedNs >= CopyingCost.LONG_TRAIL_NS;
   }
 
   /** How far the furthest live twin was when it was last heard. */

@@ -80,8 +80,8 @@ final class RuleShares {
   private List<Integer> running = List.of();
 
   /**
-   * Takes stock after some time, and returns the rules to suspend, each with its reason. Of
-   * those that fill the memory, the heaviest comes first.
+   * Takes stock after some time, and returns the rules to suspend, each with its reason. Of those
+   * that fill the memory, the heaviest comes first.
    *
    * @param isOutOfMemory whether the copy is stuck for want of memory, and takes a large part of it
    */

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import java.util.function.BooleanSupplier;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

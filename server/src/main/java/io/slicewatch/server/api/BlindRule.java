@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A rule that uses the events of a source whose gap is open, or that an {@link OverdueNode} may hold.
+ * A rule that uses the events of a source whose gap is open, or that an {@link OverdueNode} may
+ * hold.
  *
  * @param until what ends that, in words that follow "blind until"
  * @param silentMs how long the longest silent of those sources has been so
@@ -29,8 +30,8 @@ record BlindRule(String rule, String until, long silentMs) {
       String until = node.name() + " is back or drained";
       rules
           .using(node.types())
-          .forEach(
-              rule -> blind.merge(rule, new BlindRule(rule, until, node.silentMs()), BlindRule::and));
+          .forEach(rule ->
+              blind.merge(rule, new BlindRule(rule, until, node.silentMs()), BlindRule::and));
     }
     return List.copyOf(blind.values());
   }

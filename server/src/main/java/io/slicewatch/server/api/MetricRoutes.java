@@ -65,7 +65,8 @@ final class MetricRoutes {
         "blind_rules", "Rules that a silent source of this node's lanes leaves blind.", blind);
     long open =
         sources.stream().filter(SourceView::hasOpenGap).map(SourceView::gap).distinct().count();
-    out.gauge("gaps_open", "Open gaps of this node's lanes.", Samples.of((double) open + nodes.size()));
+    out.gauge(
+        "gaps_open", "Open gaps of this node's lanes.", Samples.of((double) open + nodes.size()));
   }
 
   private static void addCluster(MetricFamilies out, Survey survey) {

@@ -20,8 +20,8 @@ record OverdueNode(int node, List<String> types, long sinceNs, long silentMs) {
       if (gap != null && !gap.types().isEmpty()) {
         long silentMs = Math.max(0, lane.nowNs() - gap.sinceNs()) / 1_000_000;
         lane.overdueNodes()
-            .forEach(
-                node -> byId.put(node, new OverdueNode(node, gap.types(), gap.sinceNs(), silentMs)));
+            .forEach(node ->
+                byId.put(node, new OverdueNode(node, gap.types(), gap.sinceNs(), silentMs)));
       }
     }
     return List.copyOf(byId.values());

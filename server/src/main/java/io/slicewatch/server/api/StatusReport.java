@@ -119,7 +119,8 @@ record StatusReport(
     List<ShardStatus> once = survey.oneCopyOfEachRange();
     List<SourceView> sources = SourceView.of(survey.lanes().values(), rules);
     List<RuleView> ruleViews = RuleView.of(survey, rules);
-    List<BlindRule> blindness = BlindRule.of(sources, OverdueNode.of(survey.lanes().values()), rules);
+    List<BlindRule> blindness =
+        BlindRule.of(sources, OverdueNode.of(survey.lanes().values()), rules);
     return new StatusReport(
         AnswerText.hex(map.settings().clusterId()),
         node,

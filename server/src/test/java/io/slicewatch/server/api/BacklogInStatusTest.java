@@ -1,6 +1,5 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.rules.RuleSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.clock.ClusterClock;
@@ -15,6 +14,7 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.rules.RuleSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,25 +59,25 @@ class BacklogInStatusTest implements ClusterClock {
 
   private LaneStatus lane(List<Integer> overdueNodes) {
     return new LaneStatus(
-            0,
-            nowNs(),
-            new LaneFrontier(nowNs(), Map.of(), 0, 0),
-            LaneStatus.Pressure.NONE,
-            false,
-            overdueNodes,
-            0,
-            0,
-            0,
-            true,
-            0,
-            Map.of(),
-            0,
-            0,
-            List.of(),
-            false,
-            Map.of(),
-            new LaneStatus.Allowance(40_000 * MS, 565_000 * MS, 1 << 30),
-            new LaneStatus.UnaccountedPosts(List.of("paid"), nowNs() - 9000 * MS));
+        0,
+        nowNs(),
+        new LaneFrontier(nowNs(), Map.of(), 0, 0),
+        LaneStatus.Pressure.NONE,
+        false,
+        overdueNodes,
+        0,
+        0,
+        0,
+        true,
+        0,
+        Map.of(),
+        0,
+        0,
+        List.of(),
+        false,
+        Map.of(),
+        new LaneStatus.Allowance(40_000 * MS, 565_000 * MS, 1 << 30),
+        new LaneStatus.UnaccountedPosts(List.of("paid"), nowNs() - 9000 * MS));
   }
 
   private List<String> reasons(long leadingLagMs, long ruleLagMs) {

@@ -1,11 +1,11 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.cluster.lane.LaneMessage;
-import io.slicewatch.cluster.lane.LaneStatus;
-import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.simulator.cluster.Operator;

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control.balance;
 
-import java.util.LinkedHashMap;
 import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
 import io.slicewatch.cluster.feed.RouteSample;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -17,6 +16,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

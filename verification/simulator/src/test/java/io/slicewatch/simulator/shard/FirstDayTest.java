@@ -1,7 +1,5 @@
 package io.slicewatch.simulator.shard;
 
-import io.slicewatch.rules.RuleSet;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorReply;
@@ -20,6 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rule whose events the cluster has never accepted, beside applications that ran before it. */
 class FirstDayTest {
