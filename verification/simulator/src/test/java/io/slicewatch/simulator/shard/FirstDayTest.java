@@ -18,6 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rule whose events the cluster has never accepted, beside applications that ran before it. */
 class FirstDayTest {
@@ -73,6 +74,28 @@ class FirstDayTest {
       assertThat(rig.violated("paid", "order"))
           .isEqualTo(isGap ? List.of("late") : List.of("early", "late"));
       assertThat(suspects(rig)).isEqualTo(isGap ? List.of("early") : List.of());
+    }
+  }
+
+  /** Whatever the cluster before it had accepted, the applications have yet to reach this one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesInAClusterThatWasRestoredFromABackup(boolean noPast) {
+    try (ShardRig rig = new ShardRig("event other(id: key)")) {
+      rig.operator.await(OperatorRequest.SetValue.of(Settings.NO_PAST, noPast ? "" : null));
+      rig.operator.await(OperatorRequest.SetValue.of(Settings.RESTORED_FROM, "a backup"));
+      rig.run(1);
+      apply(rig, false, false);
+      rig.run(40);
+      var shop = rig.source("shop", List.of(RuleSet.compile(EVENTS).event("refunded")));
+      rig.run(1);
+      shop.emit("refunded", Map.of("order", "early"));
+      rig.run(25);
+      shop.emit("refunded", Map.of("order", "late"));
+      rig.run(3);
+
+      assertThat(rig.violated("paid", "order")).containsExactly("late");
+      assertThat(suspects(rig)).containsExactly("early");
     }
   }
 
