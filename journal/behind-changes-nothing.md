@@ -40,10 +40,10 @@ The first design charged the time to the shard's actor. That made it miss its he
 | Near its end | 200 | 1 of the first kind, and 1 needless suspect beside a `late` gap. That one passes without its faults, and is not traced |
 
 No failure was a false or lost violation. The seeds are 15000000038, 15000002125, 15000002270, 15000002022, 15000003002 and 15000003109, on those builds. It is not shown that they would also fail without the backlog, though seed 14000810046 with `--crowded` has such a `window:` suspect on 6464c5bd.
-Seed 15000001030 had two meanings of one name after a restore, as in N6953. **No planted bug shows that the new invariant has teeth.**
+Seed 15000001030 had two meanings of one name after a restore, as in N6953. No planted bug showed that the new invariant has teeth, until [the strained seeds](strained-seeds.md).
 
 One of the four such seeds in CI found [N8251](bugs/N8251-a-damaged-head-gives-up-a-restored-lane.md), once other changes had altered its history.
 
-Of 400 fresh seeds without a backlog, four failed, and all four fail on 6464c5bd too. Two are N7952, and 14000925392 looks like N6953. In 14000925308, an event that a source lost with its host is in no gap (`NO_SILENT_MISS`). That is not traced.
+Of 400 fresh seeds without a backlog, four failed, and all four fail on 6464c5bd too. Two are N7952, and 14000925392 looks like N6953. In 14000925308, an event that a source lost with its host is in no gap (`NO_SILENT_MISS`). That was [N8402](bugs/N8402-the-simulated-operator-gave-a-false-time-of-death.md).
 
 `SieveIsInvisibleTest` failed 6 of 4,009 fresh cases. In four, the sieved and the plain engine stop at different cuts after the trace's end, and the test compares what follows. Two were N7903, a delay.

@@ -122,4 +122,4 @@ A model read them, and did not try these.
 - A copy that is behind stays short of its frontier by up to one and a half races, until the frontier moves. One that stands still, as on a full disk, delays those alerts.
 - `EmitterSession.heldBack` sends a delay of 0 whenever credit trails the clock. Emitters of 0.4.0 may then send again in a tight loop.
 
-Three seeds fail, before these changes too, and are not traced: 14000925308 breaks `NO_SILENT_MISS`, and 14000810046 and 14000810092 fail with `--crowded`.
+Three seeds fail, before these changes too, and are not traced: 14000925308 breaks `NO_SILENT_MISS`, and 14000810046 and 14000810092 fail with `--crowded`. They were later found to be N8402, N8403 and N8404.

@@ -9,7 +9,7 @@ import java.util.SequencedSet;
  * other work. Any thread may use it.
  */
 public final class SharedRoom {
-  private static final int PARTS = 64;
+  public static final int PARTS = 64;
 
   private final SequencedSet<Object> waiting = new LinkedHashSet<>();
   private int freeParts = PARTS;
@@ -20,7 +20,7 @@ public final class SharedRoom {
   }
 
   /** A borrower that is refused must soon ask again, or {@link #leave}. */
-  boolean take(Object borrower, int parts) {
+  public boolean take(Object borrower, int parts) {
     return take(borrower, parts, /* staysFirst= */ false);
   }
 
@@ -37,12 +37,12 @@ public final class SharedRoom {
     return true;
   }
 
-  synchronized void giveBack(int parts) {
+  public synchronized void giveBack(int parts) {
     freeParts += parts;
   }
 
   /** Gives up a place in the queue. */
-  synchronized void leave(Object borrower) {
+  public synchronized void leave(Object borrower) {
     waiting.remove(borrower);
   }
 }

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.stream.IntStream;
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How many events of each type a batch has, and their widest bounds. It stays in memory for a page
- * on disk, so in a batch of many types only those with the widest bounds have entries of their own,
+ * on disk, so in a batch of many types only those with the widest bounds or the most events have entries of their own,
  * and one stands for all the others.
  */
 final class TypeTally {
@@ -33,12 +34,18 @@ final class TypeTally {
             .sorted(Comparator.comparingLong(at -> -((long) all[at + 2] + all[at + 3])))
             .mapToInt(Integer::intValue)
             .toArray();
-    entries = new int[WORDS * Math.min(widestFirst.length, MOST_TYPES + 1)];
+    int[] kept = new int[WORDS * (widestFirst.length + 1)];
+    int end = WORDS;
     for (int rank = 0; rank < widestFirst.length; rank++) {
       int at = widestFirst[rank];
-      int type = rank < MOST_TYPES ? all[at] : ANY_TYPE;
-      add(entries, WORDS * Math.min(rank, MOST_TYPES), type, all[at + 1], all[at + 2], all[at + 3]);
+      if (rank < MOST_TYPES || all[at + 1] > batch.count / MOST_TYPES) {
+        add(kept, end, all[at], all[at + 1], all[at + 2], all[at + 3]);
+        end += WORDS;
+      } else {
+        add(kept, 0, ANY_TYPE, all[at + 1], all[at + 2], all[at + 3]);
+      }
     }
+    entries = Arrays.copyOfRange(kept, kept[1] == 0 ? WORDS : 0, end);
   }
 
   private static void add(int[] to, int at, int type, int events, int earlyNs, int lateNs) {

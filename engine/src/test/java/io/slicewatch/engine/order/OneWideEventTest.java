@@ -25,6 +25,7 @@ final class OneWideEventTest {
   private static final long START_NS = 1_800_000_000_000_000_000L;
   private static final int EVENTS = 100_000;
   private static final long APART_NS = 30_000;
+  private static final long USUAL_BOUND_NS = 1 << 20;
   private static final int RARE_TYPES = 40;
 
   private final List<Verdict> verdicts = new ArrayList<>();
@@ -45,12 +46,25 @@ final class OneWideEventTest {
     assertThat(forwarded).isLessThan(10);
   }
 
+  @Test
+  void aBurstOfOneTypeAmongManyIsNoCrowdForTheRulesOfTheOthers() {
+    String unsieved =
+        "var v: int = 0 window w = count(rare%1$d) in any 1h"
+            + " state s { on rare%1$d if w > v + 1 fail \"twice\" on rare%1$d set v = v }";
+    run("state start { on busy -> seen } state seen { }", "", unsieved, 20, USUAL_BOUND_NS / 4);
+
+    assertThat(verdicts).isEmpty();
+  }
+
   private void run(String body, String wideType) {
+    run(body, wideType, "expect rare%1$d at most once in any 1h", APART_NS, USUAL_BOUND_NS);
+  }
+
+  private void run(String body, String wideType, String rareBody, long apartNs, long busyBoundNs) {
     String others =
         IntStream.range(0, RARE_TYPES)
             .mapToObj(i ->
-                "event rare%1$d(k: key) rule r%1$d per k { expect rare%1$d at most once in any 1h }"
-                    .formatted(i))
+                ("event rare%1$d(k: key) rule r%1$d per k { " + rareBody + " }").formatted(i))
             .collect(joining("\n"));
     Program program =
         Program.of(RuleSet.compile("event busy(k: key) rule a per k { " + body + " }\n" + others));
@@ -61,13 +75,13 @@ final class OneWideEventTest {
     names.put(0, "shop", 2);
     Router router = new Router(program, List.of(PositionRange.ALL), names);
     for (int i = 1; i <= EVENTS; i++) {
-      boolean isWide = i == EVENTS / 2;
+      boolean isWide = i == EVENTS / 2 && !wideType.isEmpty();
       String type = isWide ? wideType : i % 2000 < RARE_TYPES ? "rare" + i % 2000 : "busy";
       byte[] key = Keys.pack("k" + i);
       int index = program.typesNamed(type).getFirst().index();
-      long boundNs = isWide ? 880 * MS : 1 << 20;
+      long boundNs = isWide ? 880 * MS : type.equals("busy") ? busyBoundNs : USUAL_BOUND_NS;
       router.setTiming(boundNs, boundNs, Tags.NONE);
-      router.route(index, 0, START_NS + i * APART_NS, 0, 0, i, key, 0, key.length, -1);
+      router.route(index, 0, START_NS + i * apartNs, 0, 0, i, key, 0, key.length, -1);
       if (i % 2000 == 0) {
         inbox.add(0, i, requireNonNull(router.take(0)));
         router.clear();

@@ -96,6 +96,11 @@ record SeedFeatures(
     return seed / RANGE >= 15;
   }
 
+  /** Whether that backlog is a {@link io.slicewatch.simulator.faults.Strain}. */
+  static boolean isStrained(long seed) {
+    return seed / RANGE == 16;
+  }
+
   /** Whether some lines of its rules say {@code resolve}, which needs the highest level. */
   boolean resolves() {
     return language == Language.MIXED && !isUpgraded && hasZones;

@@ -19,6 +19,9 @@ import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.faults.FaultStep;
 import io.slicewatch.simulator.faults.Nemesis;
 import io.slicewatch.simulator.faults.Overload;
+import io.slicewatch.simulator.faults.SlowShards;
+import io.slicewatch.simulator.faults.Strain;
+import io.slicewatch.simulator.invariants.BeingBehind;
 import io.slicewatch.simulator.invariants.DecisionsStand;
 import io.slicewatch.simulator.invariants.Excuse;
 import io.slicewatch.simulator.invariants.Invariant;
@@ -139,18 +142,21 @@ public final class Simulation {
     if (features.hasPromptRules(recipe.seed())) {
       tenants.forEach(tenant -> tenant.rules().drawPromptRule());
     }
-    Shape shape =
+    Shape drawn =
         Shape.random(random, recipe.nodes()).crowdedIf(recipe.isCrowded() || features.isCrowded());
+    boolean isStrained = SeedFeatures.isStrained(recipe.seed());
+    Shape shape = isStrained ? Strain.fitted(drawn) : drawn;
+    Map<String, String> others = isStrained ? Strain.RULE_FILES : Map.of();
     int zones = features.hasZones() && shape.machines() == shape.nodes() ? 3 : 0;
     int level = features.firstLevel(recipe.seed());
-    this.cluster = new SimulatedCluster(world, shape, Nemesis.ruleFiles(tenants), zones, level);
+    this.cluster = new SimulatedCluster(world, shape, Nemesis.ruleFiles(tenants, others), zones, level);
     this.subscriber = new SimulatedSubscriber(cluster);
     this.operator = new Operator(cluster);
     this.dismissals = new Dismissals(cluster, operator, subscriber);
     this.sameVerdicts = new SameVerdictEverywhere(cluster);
     this.limits = new ClockLimits(world::trueTimeNs);
     this.nemesis =
-        new Nemesis(cluster, operator, dismissals, tenants, limits, faults, this.history);
+        new Nemesis(cluster, operator, dismissals, tenants, others, limits, faults, this.history);
     if (features.givesTimesOfDeath(recipe.seed())) {
       nemesis.giveTimesOfDeath();
     }
@@ -159,7 +165,7 @@ public final class Simulation {
     }
     this.backtests = features.keepsEvents() ? new BacktestJudge(cluster, operator, limits) : null;
     this.recovery = new RecoveryCheck(cluster, operator);
-    this.backlog = fallsBehind ? new Backlog(cluster, this.history) : null;
+    this.backlog = isStrained ? new Strain(cluster, tenants, limits, this.history) : fallsBehind ? new SlowShards(cluster, this.history) : null;
     Stream.<Network.Observer>of(
             new SyncedOnTwoDisks(cluster, nemesis::hasBadDisk),
             unlessDoomed(new DecisionsStand()),
@@ -244,6 +250,9 @@ public final class Simulation {
     if (backtests != null) {
       backtests.startKeeping(features.keepsLittle() ? SHORT_RETENTION : LONG_RETENTION);
     }
+    if (backlog != null) {
+      backlog.awaitTenants();
+    }
     tenants.forEach(tenant -> tenant.start(cluster, nemesis.habits()));
     if (overloads) {
       greatestLag = new Overload(world, tenants, subscriber, limits, history).run();
@@ -310,7 +319,8 @@ public final class Simulation {
         backlog == null ? Invariant.PROGRESS : Invariant.BEING_BEHIND_COSTS_ONLY_TIME,
         () -> recovery.shortfalls(untilNs + 1));
     if (backlog != null) {
-      backlog.end(subscriber.verdicts());
+      world.costs().stop();
+      BeingBehind.check(cluster.map(), subscriber.verdicts());
     }
     world.runFor(DELIVERY_WITHIN);
     awaitDismissals(untilNs - closedNs);
@@ -328,6 +338,7 @@ public final class Simulation {
       history.accept("the backtests begin");
       boolean mayHaveHoles =
           nemesis.struck().containsKey(Fault.FULL_DISK)
+              || (backlog != null && backlog.hasFilledDisks())
               || restores
               || features.keepsLittle()
               || (features.firstLevel(recipe.seed()) < Release.SECOND_LEVEL

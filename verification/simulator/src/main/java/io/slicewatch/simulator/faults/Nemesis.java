@@ -45,6 +45,7 @@ public final class Nemesis {
   private final Operator operator;
   private final Dismissals dismissals;
   private final List<Tenant> tenants;
+  private final Map<String, String> otherFiles;
   private final Schedule schedule;
   private final RandomGenerator random;
   private final MessageTrigger messageTrigger;
@@ -62,6 +63,7 @@ public final class Nemesis {
   private boolean drained;
 
   /**
+   * @param otherFiles the rule files that are no tenant's
    * @param allowed the faults to draw this run's from
    */
   public Nemesis(
@@ -69,6 +71,7 @@ public final class Nemesis {
       Operator operator,
       Dismissals dismissals,
       List<Tenant> tenants,
+      Map<String, String> otherFiles,
       ClockLimits limits,
       Set<Fault> allowed,
       Consumer<String> history) {
@@ -76,6 +79,7 @@ public final class Nemesis {
     this.operator = operator;
     this.dismissals = dismissals;
     this.tenants = tenants;
+    this.otherFiles = otherFiles;
     this.limits = limits;
     this.schedule = new Schedule(cluster.world(), limits, history);
     this.random = schedule.random();
@@ -101,9 +105,9 @@ public final class Nemesis {
         MILLISECONDS.toNanos(random.nextInt(150, random.nextBoolean() ? 700 : 2_500));
   }
 
-  /** The cluster's rules as the tenants have them now, by file name. */
-  public static Map<String, String> ruleFiles(List<Tenant> tenants) {
-    Map<String, String> files = new TreeMap<>();
+  /** The cluster's rules as the tenants have them now, and some others, by file name. */
+  public static Map<String, String> ruleFiles(List<Tenant> tenants, Map<String, String> others) {
+    Map<String, String> files = new TreeMap<>(others);
     tenants.forEach(tenant -> files.put(tenant.rules().fileName(), tenant.rules().text()));
     return files;
   }
@@ -403,7 +407,7 @@ public final class Nemesis {
     boolean prunes = struck.containsKey(Fault.FILE_RENAME);
     request(
         fault + (fresh ? ", fresh" : ""),
-        new OperatorRequest.ApplyRules(ruleFiles(tenants), List.of(), prunes, fresh, false));
+        new OperatorRequest.ApplyRules(ruleFiles(tenants, otherFiles), List.of(), prunes, fresh, false));
   }
 
   private void request(Object what, OperatorRequest request) {

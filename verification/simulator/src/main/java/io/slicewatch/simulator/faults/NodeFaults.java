@@ -24,7 +24,7 @@ final class NodeFaults {
   private static final Duration LONGEST = Duration.ofSeconds(6);
 
   private static final Duration USUAL_SYNC = Duration.ofMillis(1);
-  private static final long USUAL_CAPACITY_BYTES = 100L << 30;
+  static final long USUAL_CAPACITY_BYTES = 100L << 30;
 
   private final SimulatedCluster cluster;
   private final Network network;

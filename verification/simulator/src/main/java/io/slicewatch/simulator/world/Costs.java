@@ -35,6 +35,7 @@ public final class Costs {
   private final Map<Integer, Long> sentByHost = new HashMap<>();
   private final Map<Address, Long> inputByCopy = new HashMap<>();
   private long inputNsPerByte;
+  private long turnNs;
   private boolean counting;
   private long cpuNsPerUnit;
   private long networkNsPerByte;
@@ -74,6 +75,15 @@ public final class Costs {
     return inputNsPerByte;
   }
 
+  /** Has each copy of a shard start its turns of work this far apart, as on a starved core. */
+  public void setPriceOfTurn(long durationNs) {
+    turnNs = durationNs;
+  }
+
+  long turnNs() {
+    return turnNs;
+  }
+
   void countInput(Address copy, long bytes) {
     inputByCopy.merge(copy, bytes, Long::sum);
   }
@@ -82,6 +92,7 @@ public final class Costs {
   public void stop() {
     counting = false;
     inputNsPerByte = 0;
+    turnNs = 0;
   }
 
   /** The work of all actors since the count began. */

@@ -40,6 +40,7 @@ final class FakeContext implements Context {
   private boolean busy;
   private long cpuNs;
   private long turnCpuNs;
+  private long nextWorkNs;
 
   FakeContext(
       SimulatedWorld world,
@@ -186,8 +187,22 @@ final class FakeContext implements Context {
   @Override
   public Timer schedule(long delayNs, Runnable task) {
     CancellableTask cancellable = new CancellableTask(task);
-    host.schedule(delayNs, () -> takeTurn(0, cancellable));
+    if (world.costs().turnNs() > 0 && isTurnOfWork(task)) {
+      host.schedule(
+          Math.max(delayNs, nextWorkNs - world.elapsedNs()),
+          () -> {
+            nextWorkNs = world.elapsedNs() + world.costs().turnNs();
+            takeTurn(0, cancellable);
+          });
+    } else {
+      host.schedule(delayNs, () -> takeTurn(0, cancellable));
+    }
     return cancellable;
+  }
+
+  /** A copy still answers between two of these, as a real one does. */
+  private static boolean isTurnOfWork(Runnable task) {
+    return task.getClass().getNestHost().getName().equals("io.slicewatch.cluster.shard.Checker");
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.slicewatch.simulator.planted;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_int;
-import static java.lang.constant.ConstantDescs.CD_long;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -71,15 +70,16 @@ final class PatchingLoader extends ClassLoader {
   }
 
   private static CodeTransform spoiling(MethodModel method, PlantedBug bug) {
-    String argumentType = bug.place().argumentType();
+    String argument = bug.place().argument();
     MethodTypeDesc signature = method.methodTypeSymbol();
     return new CodeTransform() {
       @Override
       public void atStart(CodeBuilder code) {
         int slot = method.flags().has(AccessFlag.STATIC) ? 0 : 1;
+        int place = 0;
         for (ClassDesc type : signature.parameterList()) {
           TypeKind kind = TypeKind.from(type);
-          if (type.displayName().equals(argumentType)) {
+          if (type.displayName().equals(argument) || Integer.toString(++place).equals(argument)) {
             spoilTopOfStack(code.loadLocal(kind, slot), type, bug).storeLocal(kind, slot);
           }
           slot += kind.slotSize();
@@ -88,7 +88,7 @@ final class PatchingLoader extends ClassLoader {
 
       @Override
       public void accept(CodeBuilder code, CodeElement element) {
-        if (argumentType == null && element instanceof ReturnInstruction) {
+        if (argument == null && element instanceof ReturnInstruction) {
           spoilTopOfStack(code, signature.returnType(), bug);
         }
         code.with(element);
@@ -97,9 +97,9 @@ final class PatchingLoader extends ClassLoader {
   }
 
   private static CodeBuilder spoilTopOfStack(CodeBuilder code, ClassDesc type, PlantedBug bug) {
-    ClassDesc passed = type.equals(CD_long) ? CD_long : CD_Object;
+    ClassDesc passed = type.isPrimitive() ? type : CD_Object;
     code.loadConstant(bug.ordinal())
         .invokestatic(BUG, "spoil", MethodTypeDesc.of(passed, passed, CD_int));
-    return type.equals(CD_long) ? code : code.checkcast(type);
+    return type.isPrimitive() ? code : code.checkcast(type);
   }
 }

@@ -25,6 +25,8 @@ import io.slicewatch.simulator.Recipe;
 import io.slicewatch.simulator.Simulation;
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.wire.Tags;
+import java.lang.reflect.Field;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -164,16 +166,49 @@ public enum PlantedBug {
                   frames.limit(7).anyMatch(f -> f.getClassName().endsWith("SnapshotReader")));
       return isRestored ? Math.max((long) deadlineNs, Long.MAX_VALUE / 2) : deadlineNs;
     }
+  },
+
+  /** N6500. */
+  LEAVES_A_DEAD_CLAIM_AT_A_NEW_MAP(new Place("engine.order.Inbox", "share", "SharedRoom")) {
+    @Override
+    Object spoiled(Object room) throws ReflectiveOperationException {
+      Field queue = room.getClass().getDeclaredField("waiting");
+      queue.setAccessible(true);
+      @SuppressWarnings("unchecked")
+      Set<Object> claims = (Set<Object>) queue.get(room);
+      if (!claims.isEmpty()) {
+        claims.clear();
+        claims.add(new Object());
+      }
+      return room;
+    }
+  },
+
+  /** N6251 and N7300. */
+  COPIES_LANES_UNTIL_THE_DISK_IS_FULL(
+      new Place("cluster.services.DiskRoom", "takesLaneCopies|takesRepairs", null)) {
+    @Override
+    Object spoiled(Object hasRoom) {
+      return true;
+    }
+  },
+
+  /** N7010. The other rules always seem to have kept up with the clock. */
+  BLAMES_A_RULE_FOR_THE_BACKLOG(new Place("cluster.shard.RuleShares", "after", "4")) {
+    @Override
+    Object spoiled(Object othersNs) {
+      return Long.MAX_VALUE / 2 + KEYS.addAndGet(Duration.ofMinutes(1).toNanos());
+    }
   };
 
   /**
    * Where a bug is planted.
    *
    * @param methods a pattern for their names
-   * @param argumentType the simple name of the argument's type that is spoiled, or null for the
-   *     result
+   * @param argument the one that is spoiled, by its type's simple name or its place from 1, or null
+   *     for the result
    */
-  record Place(String inProject, String methods, @Nullable String argumentType) {
+  record Place(String inProject, String methods, @Nullable String argument) {
     static final Place VERDICTS = new Place("engine.rows.Engine", "create", "VerdictSink");
 
     String className() {
@@ -221,6 +256,11 @@ public enum PlantedBug {
   /** The same for a number. */
   public static long spoil(long value, int bug) throws ReflectiveOperationException {
     return (long) spoil((Object) value, bug);
+  }
+
+  /** The same for an answer. */
+  public static boolean spoil(boolean value, int bug) throws ReflectiveOperationException {
+    return (boolean) spoil((Object) value, bug);
   }
 
   /** The witness rule is spared, since the oracle would notice any harm to it far too easily. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.simulator.invariants.Invariant;
 import java.lang.reflect.Method;
+import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,18 +31,35 @@ class PlantedBugsTest {
     "LOSES_TIMERS_ON_RESTORE, TRACE_ORDER",
   })
   void aSeedThatPassesFailsWithTheBug(PlantedBug bug, Invariant guard) throws Exception {
+    assertIsCaught(bug, " broke " + guard, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LEAVES_A_DEAD_CLAIM_AT_A_NEW_MAP, 16000000001, is stalled",
+    "COPIES_LANES_UNTIL_THE_DISK_IS_FULL, 16000000003, disks still hold",
+    "BLAMES_A_RULE_FOR_THE_BACKLOG, 16000000000, suspended .ballast_bucket",
+  })
+  void soDoesAStrainedOne(PlantedBug bug, long firstSeed, String symptom) throws Exception {
+    String breach = " broke " + Invariant.BEING_BEHIND_COSTS_ONLY_TIME + ".*" + symptom;
+    assertIsCaught(bug, breach, firstSeed);
+  }
+
+  private static void assertIsCaught(PlantedBug bug, String pattern, long firstSeed)
+      throws Exception {
+    Pattern breach = Pattern.compile(pattern);
     Method run =
         PATCHED
             .loadClass(PlantedBug.class.getName())
             .getMethod("run", String.class, long.class, boolean.class);
-    long seed = 0;
+    long seed = firstSeed;
     String report = (String) run.invoke(null, bug.name(), seed, true);
-    while (!report.contains(" broke " + guard) && ++seed < MOST_SEEDS) {
+    while (!breach.matcher(report).find() && ++seed < firstSeed + MOST_SEEDS) {
       report = (String) run.invoke(null, bug.name(), seed, true);
     }
     System.out.println(bug + ": " + report.lines().findFirst().orElseThrow());
 
-    assertThat(report).contains(" broke " + guard);
+    assertThat(report).containsPattern(breach);
     assertThat((String) run.invoke(null, bug.name(), seed, false)).contains(" passed ");
   }
 }

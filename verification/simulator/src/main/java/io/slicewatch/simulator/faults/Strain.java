@@ -1,0 +1,215 @@
+package io.slicewatch.simulator.faults;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.slicewatch.cluster.node.NodeAgent;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.engine.order.SharedRoom;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.invariants.Invariant;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.oracle.ClockLimits;
+import io.slicewatch.simulator.world.FakeDisk;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.world.SimulatedWorld;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * A backlog that is large enough to meet the product's own limits. Beside the tenants there is a
+ * <em>ballast</em>: a sound rule that takes many steps, and bursts of large events. Each turn of a
+ * copy takes time, another thread competes for the room in which it sorts, and disks may be small.
+ */
+public final class Strain implements Backlog {
+  public static final Map<String, String> RULE_FILES =
+      Map.of(
+          "ballast",
+          """
+          event ballast_fill(id: key)
+          event ballast_drain(id: key)
+          event ballast_blob(id: key, body: text)
+          rule ballast_bucket per id {
+            state start { on ballast_fill -> filling }
+            state filling { on ballast_drain -> done
+                            on ballast_fill fail "filled twice"
+                            after 200ms -> filling }
+          }
+          rule ballast_blobs per id { state start { on ballast_blob if body == "" fail "empty" } }
+          """);
+
+  /** With this many instances, a copy's turn covers only half a second of its input. */
+  private static final int BUCKETS = 10_500;
+
+  /** Enough for those to stay out of tiles, which a new copy cannot fetch onto a small disk. */
+  private static final long MEMORY_BYTES = 64 << 20;
+
+  private static final long SLOW_TURN_NS = MILLISECONDS.toNanos(1_500);
+  private static final long EASED_TURN_NS = MILLISECONDS.toNanos(100);
+
+  /** A burst is over twice what a copy may sort without borrowing. */
+  private static final int BURST_EVENTS = 320;
+
+  private static final String BODY = "x".repeat(15_000);
+  private static final long BETWEEN_BURSTS_NS = SECONDS.toNanos(10);
+  private static final long LONGEST_LOAN_NS = SECONDS.toNanos(3);
+
+  /** Longer than a backlog may be. */
+  private static final Duration OLD_AGE = Duration.ofMinutes(11);
+
+  /** Checkpoints leave this much of a disk free. */
+  private static final long RESERVE_BYTES = 64 << 20;
+
+  private static final long TRIMMED_BYTES = 16 << 20;
+  private static final Duration TRIMMED_WITHIN = Duration.ofMinutes(3);
+
+  private final SimulatedCluster cluster;
+  private final SimulatedWorld world;
+  private final RandomGenerator random;
+  private final List<Tenant> tenants;
+  private final ClockLimits limits;
+  private final Consumer<String> history;
+  private Runnable endBallast = () -> {};
+  private boolean isBursting = true;
+  private boolean hasFilledDisks;
+
+  public Strain(
+      SimulatedCluster cluster,
+      List<Tenant> tenants,
+      ClockLimits limits,
+      Consumer<String> history) {
+    this.cluster = cluster;
+    this.world = cluster.world();
+    this.random = world.newRandom();
+    this.tenants = tenants;
+    this.limits = limits;
+    this.history = history;
+  }
+
+  /** The ballast needs one range, with memory for its instances, and a node to spare. */
+  public static Shape fitted(Shape drawn) {
+    int nodes = Math.clamp(drawn.nodes(), 3, 4);
+    return new Shape(
+        nodes, nodes, drawn.lanes(), 1, MEMORY_BYTES, drawn.sourceWait(), drawn.isCrowded());
+  }
+
+  @Override
+  public void awaitTenants() {
+    if (random.nextInt(4) == 0) {
+      world.runFor(OLD_AGE);
+    }
+  }
+
+  @Override
+  public void buildUp() {
+    RuleSet rules = RuleSet.compile(String.join("", RULE_FILES.values()));
+    Application ballast =
+        new Application(
+            cluster, "ballast", List.copyOf(rules.events().values()), 32 << 20, 100, null, 16_000);
+    Invariant.PROGRESS.require(
+        world.runUntil(ballast::isWatched, Duration.ofSeconds(10)), () -> "ballast is not watched");
+    // A burst is more than a lane may hold unsynced, so posts are turned away for a moment.
+    tenants.forEach(Tenant::noteFaultOfCluster);
+    emitForEachBucket(ballast, "ballast_fill");
+    endBallast =
+        () -> {
+          emitForEachBucket(ballast, "ballast_drain");
+          ballast.close();
+          Invariant.BEING_BEHIND_COSTS_ONLY_TIME.require(
+              ballast.dropped() == 0, () -> "lanes refused events though they had room");
+        };
+    world.runFor(Duration.ofSeconds(2));
+    history.accept("the shards' turns take " + Duration.ofNanos(SLOW_TURN_NS));
+    world.costs().setPriceOfTurn(SLOW_TURN_NS);
+    // Without bursts, a whole backlog fits in a copy's inbox.
+    boolean hasBursts = random.nextInt(3) > 0;
+    if (hasBursts) {
+      keepBursting(ballast);
+    }
+    cluster.hosts().forEach(this::keepBorrowing);
+    world.runFor(Duration.ofSeconds(random.nextInt(40, 90)));
+    hasFilledDisks = hasBursts && random.nextBoolean();
+    if (hasFilledDisks) {
+      loseANodeOnSmallDisks();
+    }
+  }
+
+  @Override
+  public void ease() {
+    isBursting = false;
+    endBallast.run();
+    world.costs().setPriceOfTurn(EASED_TURN_NS);
+  }
+
+  @Override
+  public boolean hasFilledDisks() {
+    return hasFilledDisks;
+  }
+
+  private static void emitForEachBucket(Application ballast, String type) {
+    for (int i = 0; i < BUCKETS; i++) {
+      ballast.emit(type, Map.of("id", "b" + i));
+    }
+  }
+
+  private void keepBursting(Application ballast) {
+    for (int i = 0; isBursting && i < BURST_EVENTS; i++) {
+      ballast.emit("ballast_blob", Map.of("id", "b" + i, "body", BODY));
+    }
+    world.schedule(random.nextLong(BETWEEN_BURSTS_NS / 2, BETWEEN_BURSTS_NS * 3 / 2), () -> keepBursting(ballast));
+  }
+
+  /** Stands for a copy on another thread, whose passes take the whole room. */
+  private void keepBorrowing(Host host) {
+    long forNs = random.nextLong(LONGEST_LOAN_NS);
+    if (host.actor(Address.agent(host.id())) instanceof NodeAgent agent) {
+      SharedRoom room = agent.services().passRoom();
+      if (room.take(host, SharedRoom.PARTS)) {
+        world.schedule(forNs, () -> room.giveBack(SharedRoom.PARTS));
+      }
+      room.leave(host);
+    }
+    world.schedule(forNs + forNs / 4 + 1, () -> keepBorrowing(host));
+  }
+
+  /**
+   * Leaves room for little but checkpoints, until the survivors have checked their backlog and
+   * freed what it took. On a disk that the backlog itself had filled, nothing else would end that.
+   */
+  private void loseANodeOnSmallDisks() {
+    Host lost = Collections.max(cluster.hosts(), comparingLong(host -> host.disk().usedBytes()));
+    List<FakeDisk> disks =
+        cluster.hosts().stream().filter(host -> !host.equals(lost)).map(Host::disk).toList();
+    history.accept("the disks are nearly full, and node %d is killed".formatted(lost.id()));
+    Runnable calm = limits.begin(Duration.ZERO);
+    tenants.forEach(Tenant::noteFaultOfCluster);
+    isBursting = false;
+    long freeBytes = RESERVE_BYTES + random.nextLong(TRIMMED_BYTES / 2, TRIMMED_BYTES);
+    disks.forEach(disk -> disk.setCapacity(disk.usedBytes() + freeBytes));
+    lost.kill();
+    world.runFor(Duration.ofSeconds(20));
+    world.costs().setPriceOfTurn(EASED_TURN_NS);
+    BooleanSupplier areFreed = () -> disks.stream().allMatch(d -> d.usedBytes() < TRIMMED_BYTES);
+    for (long left = TRIMMED_WITHIN.toSeconds(); left > 0 && !areFreed.getAsBoolean(); left--) {
+      world.runFor(Duration.ofSeconds(1));
+    }
+    Invariant.BEING_BEHIND_COSTS_ONLY_TIME.require(
+        areFreed.getAsBoolean(),
+        () -> "the survivors' disks still hold " + disks.stream().map(FakeDisk::usedBytes).toList());
+    history.accept("the disks are large again, and node %d is back".formatted(lost.id()));
+    disks.forEach(disk -> disk.setCapacity(NodeFaults.USUAL_CAPACITY_BYTES));
+    cluster.boot(lost);
+    calm.run();
+    world.costs().setPriceOfTurn(SLOW_TURN_NS);
+    isBursting = true;
+  }
+}
