@@ -368,7 +368,7 @@ public final class HandoverSteps {
   /** Whether the new text starts an instance, or fails, on every event that takes an old line. */
   private boolean opens(Transition taken, Trigger trigger) {
     List<Transition> first = firstLines(next, taken, trigger);
-    // A new text has nothing to look up, and so may not see the event at all.
+    // A new text may have nothing to look up, and so not see the event at all.
     return !first.isEmpty()
         && (hasCaughtUp || next.lookedUpFields(trigger.event()).isEmpty())
         && keepsCopy(first.getLast())

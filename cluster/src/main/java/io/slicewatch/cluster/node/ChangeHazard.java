@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.rules.InheritedLookups;
+
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.rules.HandoverSteps;
@@ -82,6 +84,15 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
             + " could break both texts and get no verdict, after this edit of",
         "Add the new text under another name, and remove the old one once the new has run for as"
             + " long as it remembers. Or pass --fresh, and counts start again from nothing.");
+  }
+
+  /** See {@link InheritedLookups}. */
+  static ChangeHazard ofLackingOrigins(Program present, RuleSet before, RuleSet after) {
+    return new ChangeHazard(
+        changedRules(present, before, after, InheritedLookups::areLacking),
+        "a look-up would need what the old text has not kept, so a key could break both texts and get no verdict, after this edit of",
+        "Add the new text under another name, and remove the old one once the new has run for as"
+            + " long as its look-ups reach. Or pass --fresh, and it starts with nothing to look up.");
   }
 
   /** An old text would read another record or member than before, with no gap. */

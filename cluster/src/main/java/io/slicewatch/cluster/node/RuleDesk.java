@@ -222,6 +222,7 @@ public final class RuleDesk implements Actor {
       ChangeHazard.ofRepeatingTimers(programs.latest(map), before, after).refuse();
       ChangeHazard.ofEndlessTotals(programs.latest(map), before, after).refuse();
       ChangeHazard.ofLongerTotals(programs.latest(map), before, after).refuse();
+      ChangeHazard.ofLackingOrigins(programs.latest(map), before, after).refuse();
     }
     job = started;
     boolean renames = !before.events().keySet().equals(after.events().keySet());

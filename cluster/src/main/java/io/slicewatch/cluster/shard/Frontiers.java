@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.rules.program.RuleVersion;
+
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RoutedType;
@@ -38,11 +40,19 @@ final class Frontiers {
     }
     for (RoutedType type : program.typesNamed(wait.type)) {
       for (Route route : type.routes()) {
-        int rule = route.rule().index();
-        if (wait.frontierNs < route.untilNs() && wait.frontierNs < ofRule(rule)) {
-          waitByRule.put(rule, wait);
+        if (wait.frontierNs < route.untilNs()) {
+          hold(program, route.rule(), wait);
         }
       }
+    }
+  }
+
+  private void hold(Program program, RuleVersion rule, Wait wait) {
+    if (wait.frontierNs < ofRule(rule.index())) {
+      waitByRule.put(rule.index(), wait);
+    }
+    if (rule.heir() != RuleVersion.NONE && wait.frontierNs < rule.drainFromNs()) {
+      hold(program, program.rule(rule.heir()), wait);
     }
   }
 

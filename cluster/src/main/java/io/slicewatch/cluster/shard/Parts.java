@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.rules.program.AppliedRules;
+
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.TileCarriage;
@@ -152,9 +154,16 @@ final class Parts {
 
   /** How far a rule may go before the parts are one. */
   long limitNs(int rule) {
-    return isWhole()
-        ? Long.MAX_VALUE
-        : engines.stream().mapToLong(engine -> engine.cutNs(rule)).max().orElseThrow();
+    if (isWhole()) {
+      return Long.MAX_VALUE;
+    }
+    long latestNs = engines.stream().mapToLong(engine -> engine.cutNs(rule)).max().orElseThrow();
+    // An earlier release may have let an heir start first, and the other parts must catch up with it.
+    RuleVersion version = site.program().rule(rule);
+    long editNs = version.drainFromNs();
+    return version.heir() != RuleVersion.NONE && limitNs(version.heir()) >= editNs && editNs != AppliedRules.PENDING
+        ? Math.max(latestNs, editNs)
+        : latestNs;
   }
 
   /** Merges a little if the parts' cuts are equal, and tells whether it did. */

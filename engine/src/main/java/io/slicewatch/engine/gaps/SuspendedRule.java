@@ -9,14 +9,11 @@ import java.util.function.Predicate;
 
 /**
  * A version that has been suspended while gaps held back some of its violations. It has no
- * instances, and hears only the news about its past that releases or cancels those.
+ * instances, and hears only the news about its past that releases or cancels those. Look-ups forget their matches at the stop, so with them each late event comes as a gap with unknown keys.
  */
 record SuspendedRule(Tracker tracker) {
-  /**
-   * Look-ups forget what they matched when their rule stops, so late events could cancel nothing.
-   */
   static boolean keepsHeldBack(RuleVersion rule) {
-    return rule.suspension() != null && !rule.hasLookups();
+    return rule.suspension() != null;
   }
 
   void late(Occasion.Event event) {

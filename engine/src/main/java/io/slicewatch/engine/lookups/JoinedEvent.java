@@ -43,9 +43,6 @@ final class JoinedEvent {
   /** No event before this time, of those that a gap may hide, can bear on its cells. */
   long sinceNs = Long.MAX_VALUE;
 
-  /** By the accepted events in the trace's order, its cells rest on none from before this time. */
-  long restsOnNs = Long.MAX_VALUE;
-
   /** Whether a dropped event may be among its possible matches, or among theirs. */
   boolean mayRestOnDrop;
 

@@ -239,9 +239,7 @@ final class KeyOrigins implements OpenEntries.Opened {
   @Nullable List<byte[][]> matchesAt(JoinedEvent late, long graceSinceNs) {
     EventTime then = late.time.withTies();
     long keptFromNs = Times.plus(late.placeNs, -graceNs);
-    KeyOrigins kept = new KeyOrigins(key, durationNs, cells);
-    kept.stored = stored;
-    kept.coming = coming;
+    KeyOrigins kept = rewound();
     kept.passOriginsBefore(late);
     kept.forget(keptFromNs);
     boolean isKnown =
@@ -257,6 +255,30 @@ final class KeyOrigins implements OpenEntries.Opened {
         .filter(origin -> mayBeInReach(origin, then.earliestNs()) && !then.precedes(origin.time()))
         .forEach(origin -> origin.addPossibleCells(matches));
     return isKnown ? matches : null;
+  }
+
+  private KeyOrigins rewound() {
+    KeyOrigins copy = new KeyOrigins(key, durationNs, cells);
+    copy.stored = stored;
+    copy.coming = coming;
+    copy.rewind();
+    return copy;
+  }
+
+  /** The origins from before a time that an event from then on can match. This changes nothing. */
+  List<Origin> matchableFrom(long timeNs) {
+    KeyOrigins then = rewound();
+    while (then.passed < coming.size() && coming.get(then.passed).origin.time().stampNs() < timeNs) {
+      then.passNext();
+    }
+    then.forget(timeNs);
+    return then.past;
+  }
+
+  /** Stores some origins in place of any that the key has. This ends its use. */
+  void replace(List<Origin> origins, SpillingMap map, ByteWriter scratch) {
+    past.addAll(origins);
+    storeOrRemove(map, scratch);
   }
 
   /** Stores the origins up to a time, if the block had any. This ends its use. */
@@ -276,6 +298,10 @@ final class KeyOrigins implements OpenEntries.Opened {
   void review(SpillingMap map, long timeNs, ByteWriter scratch) {
     decode();
     forget(Times.plus(timeNs, -graceNs));
+    storeOrRemove(map, scratch);
+  }
+
+  private void storeOrRemove(SpillingMap map, ByteWriter scratch) {
     dueNs = Long.MIN_VALUE;
     if (past.isEmpty()) {
       map.remove(key);

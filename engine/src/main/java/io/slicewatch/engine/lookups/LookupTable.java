@@ -1,5 +1,7 @@
 package io.slicewatch.engine.lookups;
 
+import java.util.function.Consumer;
+
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Times;
@@ -44,7 +46,6 @@ final class LookupTable {
   /** If an origin's keys are looked up themselves, how far back that can reach. Otherwise 0. */
   private final long keysReachNs;
 
-  private final long reachOfMatchNs;
 
   /** Holds the origins whose keys are unknown. */
   private final Binding anyKey;
@@ -70,7 +71,6 @@ final class LookupTable {
     this.unknown = Cells.allOf(Cells.UNKNOWN, given.length);
     this.open =
         new OpenEntries<>(map, key -> new KeyOrigins(key, lookup.durationNs(), taken.length));
-    this.reachOfMatchNs = lookup.reachOfMatchNs(rule.lookups());
     this.anyKey = new Binding(index, new byte[0]);
     List<Lookup> earlier = rule.lookups().subList(0, index);
     boolean looksUpKeys =
@@ -181,11 +181,7 @@ final class LookupTable {
 
   private void answer(JoinedEvent event, @Nullable KeyOrigins origins) {
     Origin match = findMatches(event, event.cells, origins);
-    byte[][] stamped = missing;
-    if (match != null) {
-      stamped = Objects.requireNonNull(match.stamped());
-      event.restsOnNs = Math.min(event.restsOnNs, Times.plus(match.stampedNs(), -reachOfMatchNs));
-    }
+    byte[][] stamped = match == null ? missing : Objects.requireNonNull(match.stamped());
     Cells.put(stamped, event.cells, given);
     if (event.others.isEmpty()
         && matches.size() == 1
@@ -252,6 +248,21 @@ final class LookupTable {
   /** Stores the origins of the last block up to a time, and forgets the rest of it. */
   void save(long untilNs) {
     open.close(origins -> origins.save(map, untilNs, scratch));
+  }
+
+  /** Takes the origins that an older text's table had at an edit. Call it before that one's {@link #save}. */
+  void inherit(LookupTable old, long editNs, Runnable relief) {
+    int[] cells = lookup.taken().stream().mapToInt(old.lookup.taken()::indexOf).toArray();
+    Consumer<KeyOrigins> taker =
+        kept -> {
+          List<Origin> origins =
+              kept.matchableFrom(editNs).stream().map(origin -> origin.picking(cells)).toList();
+          new KeyOrigins(new Binding(index, kept.key.keys()), lookup.durationNs(), taken.length)
+              .replace(origins, map, scratch);
+          relief.run();
+        };
+    old.map.forEachChosen((key, _) -> key.mask() == old.index, key -> taker.accept(old.open.peek(key)));
+    old.open.forEach(taker);
   }
 
   /** Looks at a key that has come due by the rule's cut. */

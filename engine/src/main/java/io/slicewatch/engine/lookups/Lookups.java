@@ -117,7 +117,7 @@ public final class Lookups implements Lookahead {
   }
 
   private RuleLookups of(int rule) {
-    return byRule.computeIfAbsent(rule, _ -> new RuleLookups(engine, gaps, rule, room, sink));
+    return byRule.computeIfAbsent(rule, _ -> new RuleLookups(engine, gaps, rule, room, sink, this::of));
   }
 
   /** Those of some rules that are here, and have started by a time. */
@@ -297,12 +297,6 @@ public final class Lookups implements Lookahead {
     if (doubts.isFirstRisk(step, block.timeNs(event))) {
       doubts.reach(block, event);
       doubts.noteRisk(block.timeNs(event));
-    }
-    // A new text starts with nothing to look up, so only the old one sees such an event.
-    RuleVersion text = engine.program().rule(rule);
-    if (block.timeNs(event) >= text.drainFromNs()
-        && doubts.restsOnNs(block, event) < text.drainFromNs()) {
-      windows.follow(rule, step, block, event);
     }
   }
 

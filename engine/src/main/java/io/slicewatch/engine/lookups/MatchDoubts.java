@@ -199,12 +199,6 @@ final class MatchDoubts {
     }
   }
 
-  /** Does that, and returns the event's {@link JoinedEvent#restsOnNs}. */
-  long restsOnNs(EventBlock block, int event) {
-    reach(block, event);
-    return current != null && current.isOf(block, event) ? current.restsOnNs : Long.MAX_VALUE;
-  }
-
   private void takeNext() {
     JoinedEvent event = coming.remove();
     current = event;

@@ -65,6 +65,18 @@ record Origin(
         later.hasNoDrop && !mayRestOnDrop());
   }
 
+  /** The same origin with only some of its cells. */
+  Origin picking(int[] cells) {
+    return new Origin(
+        time,
+        isSure,
+        stamped == null ? null : Cells.pick(stamped, cells),
+        stampedNs,
+        others.stream().map(other -> Cells.pick(other, cells)).toList(),
+        sinceNs,
+        hasNoDrop);
+  }
+
   void write(ByteWriter out) {
     time.write(out);
     out.writeByte(

@@ -1,5 +1,11 @@
 package io.slicewatch.engine.lookups;
 
+import io.slicewatch.rules.program.RuleVersion;
+
+import io.slicewatch.rules.InheritedLookups;
+
+import java.util.function.IntFunction;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
@@ -46,6 +52,7 @@ final class RuleLookups {
 
   private final EngineCore engine;
   private final Doubts gapDoubts;
+  private final IntFunction<RuleLookups> ofRule;
   private final Room room;
   private final StepDigests digests;
   private final BitSet only = new BitSet();
@@ -67,12 +74,15 @@ final class RuleLookups {
   private boolean isPrepared;
 
   private long joinedUntilNs = Long.MIN_VALUE;
+  private boolean hasHandedOver;
 
-  RuleLookups(EngineCore engine, Doubts gapDoubts, int rule, Room room, StepDigests sink) {
+  /** {@code ofRule} gives another version's look-ups. */
+  RuleLookups(EngineCore engine, Doubts gapDoubts, int rule, Room room, StepDigests sink, IntFunction<RuleLookups> ofRule) {
     Rule text = engine.program().rule(rule).written();
     this.engine = engine;
     this.gapDoubts = gapDoubts;
     this.rule = rule;
+    this.ofRule = ofRule;
     this.room = room;
     this.digests = sink;
     this.origins = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
@@ -199,7 +209,26 @@ final class RuleLookups {
     used = 0;
   }
 
+  /** Gives its heir the origins as they are at the edit, if a time is the first from then on. */
+  private void handOverBy(long timeNs) {
+    RuleVersion old = engine.program().rule(rule);
+    long editNs = old.drainFromNs();
+    if (old.heir() == RuleVersion.NONE || hasHandedOver || timeNs < editNs) {
+      return;
+    }
+    hasHandedOver = true;
+    if (Math.max(engine.cutNs(rule), engine.cutNs(old.heir())) < editNs && editNs <= old.untilNs()) {
+      RuleLookups heir = ofRule.apply(old.heir());
+      Rule next = engine.program().rule(heir.rule).written();
+      for (LookupTable table : heir.tables) {
+        int index = InheritedLookups.indexInOld(old.written(), next, table.lookup);
+        table.inherit(tables.get(index), editNs, heir::relieve);
+      }
+    }
+  }
+
   private void store(long untilNs) {
+    handOverBy(untilNs);
     tables.forEach(table -> table.save(untilNs));
     events.forEach(doubts::expect);
     joinedUntilNs = untilNs;
@@ -321,6 +350,7 @@ final class RuleLookups {
 
   /** Forgets what no event after a cut can match. No address of a row may be held. */
   void advance(long cutNs) {
+    handOverBy(cutNs);
     doubts.advance(cutNs);
     for (Binding due; (due = origins.firstDueBy(cutNs)) != null; ) {
       tables.get(due.mask()).review(due, cutNs);

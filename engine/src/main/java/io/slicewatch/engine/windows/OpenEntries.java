@@ -79,6 +79,11 @@ public final class OpenEntries<T extends OpenEntries.Opened> {
     return entry;
   }
 
+  /** Visits the entries that have been read. */
+  public void forEach(Consumer<T> visitor) {
+    all.subList(0, read).forEach(visitor);
+  }
+
   /** Has each entry stored, and forgets them. By now most have left the cache again. */
   public void close(Consumer<T> saver) {
     map.forEachWarmed(keys, i -> saver.accept(all.get(i)));

@@ -327,21 +327,9 @@ final class RuleWindows {
           doubt.frozenNs == WindowDoubt.NO_TIME || id == doubt.freezingEventId ? id : 0;
       doubt.frozenNs = step.timeNs;
     }
-    if (doubt.wasLiveAtEdit && lingersAt(step)) {
+    if (doubt.wasLiveAtEdit && !step.isDropped && step.timeNs <= plan.version.windowsLingerUntilNs()) {
       LingeringWindows.judge(engine, plan, step, block, event, sink);
     }
-  }
-
-  /** See {@link Windows#follow}. The step must just have been reached. */
-  void follow(WindowStep step, EventBlock block, int event) {
-    if (!step.owner.doubt.wasLiveAtEdit && lingersAt(step)) {
-      step.owner.doubt.wasLiveAtEdit = true;
-      LingeringWindows.judge(engine, plan, step, block, event, sink);
-    }
-  }
-
-  private boolean lingersAt(WindowStep step) {
-    return !step.isDropped && step.timeNs <= plan.version.windowsLingerUntilNs();
   }
 
   private boolean mintsAfterGap(Route route, long earliestNs, RuleGaps gaps) {

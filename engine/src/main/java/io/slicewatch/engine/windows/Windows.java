@@ -124,17 +124,9 @@ public final class Windows {
         : List.of();
   }
 
-  /** Has a replaced text follow a step's key, as if its windows had been in use at the edit. */
-  public void follow(int rule, WindowStep step, EventBlock block, int event) {
-    of(rule).follow(step, block, event);
-  }
-
-  /** Whether a replaced text still follows such keys, or a look-up may yet bring one. */
+  /** Whether a replaced text still follows keys whose windows were in use at the edit. */
   public boolean lingers(int rule) {
-    RuleVersion text = engine.program().rule(rule);
-    RuleWindows windows = byRule.get(rule);
-    return ((windows != null && windows.map.size() > 0) || (text.hasWindows() && text.hasLookups()))
-        && engine.cutNs(rule) < text.windowsLingerUntilNs();
+    return keys(rule) > 0 && engine.cutNs(rule) < engine.program().rule(rule).windowsLingerUntilNs();
   }
 
   /** Hears that a rule's cut has moved. No address of a row may be held. */

@@ -113,7 +113,7 @@ class LookupsPropertyTest {
   }
 
   /** A late event is taken to overflow nothing, and a violation may say that it came earlier. */
-  private static boolean bearsOut(Finding real, Verdict told) {
+  static boolean bearsOut(Finding real, Verdict told) {
     if (!real.rule().equals(told.rule().name()) || real.timeNs() > told.timeNs()) {
       return false;
     } else if (!real.isViolation()) {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** A changed rule starts with nothing to look up. Each edit here is at 10 s. */
+/** A changed rule inherits what its old text had to look up. Each edit here is at 10 s. */
 class EditedLookupsTest extends EditScenario {
   private static final String EVENTS =
       """
@@ -26,12 +26,12 @@ class EditedLookupsTest extends EditScenario {
       "window used = sum(%s.size) in any %ds state start { on %s if used > %d fail \"over\" }";
 
   @Test
-  void theOldTextFollowsAKeyWhoseMatchIsFromBeforeTheEdit() {
+  void theNewTextSeesAnEventWhoseMatchIsFromBeforeTheEdit() {
     EngineDriver driver = begin(SPEND.formatted("use", 5, "bill", 400));
     driver.emit(9 * SECOND, "open", "session", "s", "user", "early");
     change(driver, SPEND.formatted("use", 4, "bill", 500), Set.of("open", "use", "bill"));
     driver.advance(11 * SECOND);
-    assertThat(driver.engine.holdsNothing(0)).isFalse();
+    assertThat(driver.engine.holdsNothing(0)).isTrue();
 
     driver.emit(12 * SECOND, "open", "session", "t", "user", "later");
     driver.emit(13 * SECOND, "use", "session", "s", "size", 600L);
@@ -40,11 +40,10 @@ class EditedLookupsTest extends EditScenario {
     driver.emit(14 * SECOND, "bill", "user", "later");
 
     assertThat(alerts(driver)).containsExactly("suspect early 14");
-    assertThat(driver.engine.holdsNothing(0)).isTrue();
   }
 
   @Test
-  void fromThatEventsOwnStepOnAndThroughAChain() {
+  void alsoThroughAChain() {
     EngineDriver driver = begin(SPEND.formatted("chained", 5, "chained", 400));
     driver.emit(SECOND, "signup", "account", "a", "user", "early");
     change(
@@ -69,7 +68,6 @@ class EditedLookupsTest extends EditScenario {
   }
 
   @Test
-  @KnownBug("N6956")
   void soItDoesInARuleWithNoWindow() {
     String wait =
         "state start { on use -> due } state due { on bill -> %s after 2s fail \"late\" -> done }";
@@ -79,6 +77,20 @@ class EditedLookupsTest extends EditScenario {
     driver.emit(13 * SECOND, "use", "session", "s", "size", 1L);
 
     assertThat(alerts(driver)).containsExactly("suspect early 15");
+  }
+
+  @Test
+  void andAfterAFurtherEditWithALongerLookUp() {
+    String limit = "expect use at most %d times in any 5s";
+    EngineDriver driver = begin(limit.formatted(1));
+    driver.emit(9 * SECOND, "open", "session", "s", "user", "early");
+    change(driver, SPEND.formatted("use", 4, "use", 500), Set.of("open", "use"));
+    String longer = EVENTS.replace("6s", "9s") + "rule r per user { " + limit.formatted(1) + " }";
+    edit(driver, 11, RuleSet.compile(longer), Set.of("open", "use"));
+    driver.emit(16 * SECOND, "use", "session", "s", "size", 1L);
+    driver.emit(17 * SECOND, "use", "session", "s", "size", 1L);
+
+    assertThat(alerts(driver)).containsExactly("suspect early 17");
   }
 
   private EngineDriver begin(String body) {

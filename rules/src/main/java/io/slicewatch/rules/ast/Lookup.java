@@ -23,15 +23,6 @@ public record Lookup(
    */
   public record Taken(String from, Field as) {}
 
-  /** How long before a match the events can be that the match's own look-ups lead back to. */
-  public long reachOfMatchNs(List<Lookup> all) {
-    return all.stream()
-        .filter(other -> other.event.equals(origin))
-        .mapToLong(other -> Durations.sum(other.durationNs, other.reachOfMatchNs(all)))
-        .max()
-        .orElse(0);
-  }
-
   /** The same look-up, for only those of its fields that the event has under some names. */
   public Lookup takingOnly(Collection<String> names) {
     List<Taken> kept =

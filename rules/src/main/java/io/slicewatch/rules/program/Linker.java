@@ -1,5 +1,7 @@
 package io.slicewatch.rules.program;
 
+import io.slicewatch.rules.InheritedLookups;
+
 import io.slicewatch.rules.Lengthening;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleKey;
@@ -232,6 +234,10 @@ final class Linker {
       version.drainFromNs = change.fromNs();
       draining.add(version);
       VersionHistory successor = add(rule, change);
+      if (!successor.pastGapTypes.isEmpty() && InheritedLookups.arePossible(version.latest, rule)) {
+        version.heir = successor.index;
+        successor.forebear = version.index;
+      }
       draining.stream()
           .filter(old -> old.latest.name().equals(rule.name()))
           .forEach(old -> old.successors.put(change.fromNs(), successor));

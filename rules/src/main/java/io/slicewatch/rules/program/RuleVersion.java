@@ -1,5 +1,9 @@
 package io.slicewatch.rules.program;
 
+import java.util.function.IntToLongFunction;
+
+import io.slicewatch.rules.InheritedLookups;
+
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.rules.ast.Durations;
@@ -34,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * versions or routes must not ask for those of a version that has stopped.
  */
 public final class RuleVersion {
+  /** Stands for no version, in place of an index. */
+  public static final int NONE = -1;
+
   final VersionHistory history;
 
   private final int index;
@@ -315,6 +322,21 @@ public final class RuleVersion {
 
   public boolean hasLookups() {
     return !written.lookups().isEmpty();
+  }
+
+  /** The version that {@linkplain InheritedLookups takes over} its look-ups, or {@link #NONE}. */
+  public int heir() {
+    return history.heir;
+  }
+
+  /**
+   * How far this version may go, given every version's cut. An heir starts only once the version
+   * that it replaces has passed the edit.
+   */
+  public long limitNs(IntToLongFunction cutNs) {
+    return history.forebear != NONE && cutNs.applyAsLong(history.forebear) < fromNs
+        ? fromNs - 1
+        : Long.MAX_VALUE;
   }
 
   /** Whether it gets each event that another version does, and can be changed by it if that can. */

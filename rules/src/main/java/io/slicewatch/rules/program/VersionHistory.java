@@ -75,6 +75,11 @@ final class VersionHistory {
   /** The text that was applied last. */
   Rule latest;
 
+  /** The indexes of the versions from which this one gets origins to look up, and to which it gives them. */
+  int forebear = RuleVersion.NONE;
+
+  int heir = RuleVersion.NONE;
+
   LongerTimers longerTimers = LongerTimers.NONE;
   int ownParameter = OwnKeys.NONE;
   long drainFromNs = Long.MAX_VALUE;

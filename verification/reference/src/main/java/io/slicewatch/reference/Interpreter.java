@@ -44,7 +44,6 @@ public final class Interpreter {
   private final TreeMap<Long, Rule> adjustments = new TreeMap<>();
   private final TreeMap<Long, HandoverSteps> handovers = new TreeMap<>();
   private final WindowValues windows = new WindowValues();
-  private final Set<Map<String, String>> matchedBeforeEdit = new HashSet<>();
   private @Nullable Map<String, String> slice;
   private Rule withLingering;
   private long windowsLingerUntilNs = Long.MIN_VALUE;
@@ -107,7 +106,6 @@ public final class Interpreter {
     copy.adjustments.putAll(adjustments);
     copy.handovers.putAll(handovers);
     copy.windows.addAll(windows);
-    copy.matchedBeforeEdit.addAll(matchedBeforeEdit);
     copy.slice = slice;
     copy.windowsLingerUntilNs = windowsLingerUntilNs;
     copy.withLingering = withLingering;
@@ -207,16 +205,9 @@ public final class Interpreter {
     Map<String, Object> fields = windows.take(rule, event, trigger);
     Instance original = copies ? largestInside(binding, event.timeNs()) : null;
     if (event.timeNs() <= windowsLingerUntilNs
-        && event.timeNs() >= handovers.firstKey()
-        && binding.size() == rule.parameters().size()
-        && LookupValues.restsOnEarlier(event, rule, handovers.firstKey())) {
-      matchedBeforeEdit.add(binding);
-    }
-    if (event.timeNs() <= windowsLingerUntilNs
         && largestInside(binding, event.timeNs()) == null
         && !instances.containsKey(binding)
-        && (matchedBeforeEdit.contains(binding)
-            || windows.heldAny(rule, binding, handovers.firstKey()))) {
+        && windows.heldAny(rule, binding, handovers.firstKey())) {
       followWindows(binding, trigger, new Evaluator(fields, fresh().variables, event.timeNs()));
     }
     for (Map<String, String> other : matching(binding)) {

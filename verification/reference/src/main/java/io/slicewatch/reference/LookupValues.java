@@ -34,9 +34,6 @@ public final class LookupValues {
         lookups.isEmpty() ? event.fields() : new LinkedHashMap<>(event.fields());
     for (Lookup lookup : lookups) {
       TraceEvent match = match(lookup, fields, event.timeNs(), earlier, rules);
-      if (match != null) {
-        fields.put(nameOfMatchTime(lookup), match.timeNs());
-      }
       for (Lookup.Taken taken : lookup.taken()) {
         Object value = match == null ? Missing.VALUE : match.fields().get(taken.from());
         if (!taken.as().isPresence()) {
@@ -45,19 +42,6 @@ public final class LookupValues {
       }
     }
     return new TraceEvent(event.type(), event.source(), event.timeNs(), event.tagNs(), fields);
-  }
-
-  /** Whether what a rule looks up for an event may rest on one from before a time. */
-  static boolean restsOnEarlier(TraceEvent event, Rule rule, long timeNs) {
-    return rule.lookups().stream()
-        .anyMatch(lookup ->
-            event.fields().get(nameOfMatchTime(lookup)) instanceof Long matchNs
-                && matchNs - timeNs < lookup.reachOfMatchNs(rule.lookups()));
-  }
-
-  /** No declared field can have such a name. */
-  private static String nameOfMatchTime(Lookup lookup) {
-    return "@" + lookup.takingOnly(List.of());
   }
 
   /** Whether a look-up found nothing for one of an event's fields. */

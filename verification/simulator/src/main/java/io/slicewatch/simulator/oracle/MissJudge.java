@@ -99,21 +99,21 @@ final class MissJudge {
   private static boolean missesButForItsCondition(
       Version version, List<TraceEvent> trace, LookupMiss told) {
     List<TraceEvent> seen =
-        trace.stream().filter(event -> event.timeNs() >= version.fromNs).toList();
+        trace.stream().filter(event -> event.timeNs() >= version.originsFromNs).toList();
     return !seen.isEmpty()
+ && seen.getLast().timeNs() >= version.fromNs
         && seen.getLast().type().equals(told.lookup().event())
         && Interpreter.failsItsCondition(version.file, seen.getLast())
         && LookupValues.hides(LookupValues.addTo(seen, version.file).getLast(), version.rule);
   }
 
-  /** A version looks up only the events from its start on. */
   private static List<LookupMiss> misses(Version version, Stream<TraceEvent> trace) {
     return version.rule.lookups().isEmpty()
         ? List.of()
         : LookupMiss.in(
-            trace.filter(event -> event.timeNs() >= version.fromNs).toList(),
+            trace.filter(event -> event.timeNs() >= version.originsFromNs).toList(),
             version.file,
-            version.rule);
+            version.rule).stream().filter(miss -> miss.timeNs() >= version.fromNs).toList();
   }
 
   private static boolean covers(Verdict open, LookupMiss miss) {

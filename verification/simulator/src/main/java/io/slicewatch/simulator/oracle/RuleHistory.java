@@ -1,5 +1,7 @@
 package io.slicewatch.simulator.oracle;
 
+import io.slicewatch.rules.InheritedLookups;
+
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
@@ -39,12 +41,16 @@ final class RuleHistory {
 
     long removedNs = Long.MAX_VALUE;
 
+    /** It looks up the events from this time on, which is before its start if it has inherited some. */
+    long originsFromNs;
+
     private final List<Successor> successors = new ArrayList<>();
 
     private Version(Rule rule, RuleSet file, long fromNs, boolean knowsItsPast) {
       this.file = file;
       this.rule = rule;
       this.fromNs = fromNs;
+      this.originsFromNs = fromNs;
       this.knowsItsPast = knowsItsPast;
       texts.put(fromNs, rule);
     }
@@ -154,12 +160,11 @@ final class RuleHistory {
     List<Finding> findings = new ArrayList<>();
     for (Version version : versions) {
       Interpreter interpreter = version.withEdits(new Interpreter(version.rule));
+      boolean seesAll = withThePast && !version.knowsItsPast;
       List<TraceEvent> seen =
-          trace.stream()
-              .filter(event ->
-                  event.timeNs() >= version.fromNs || (withThePast && !version.knowsItsPast))
-              .toList();
+          trace.stream().filter(event -> seesAll || event.timeNs() >= version.originsFromNs).toList();
       LookupValues.addTo(seen, version.file).stream()
+          .filter(event -> seesAll || event.timeNs() >= version.fromNs)
           .filter(event -> !Interpreter.failsItsCondition(version.file, event))
           .forEach(interpreter::apply);
       interpreter.advance(untilNs);
@@ -196,6 +201,13 @@ final class RuleHistory {
     if (rule != null) {
       versions.add(
           new Version(rule, file, fromNs, !hasHoles && (change.number() == 0 || change.fresh())));
+      if (last != null
+          && last.removedNs == Long.MAX_VALUE
+          && !change.fresh()
+          && !AppliedRules.eventsWithAPast(rule, Set.copyOf(change.typesBefore())).isEmpty()
+          && InheritedLookups.arePossible(last.rule, rule)) {
+        versions.getLast().originsFromNs = last.originsFromNs;
+      }
     }
   }
 }

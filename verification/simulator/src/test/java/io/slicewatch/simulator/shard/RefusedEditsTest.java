@@ -52,6 +52,28 @@ class RefusedEditsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "within 1h, within 2h, false",
+    "size > 0, size > 0 and size < 9, false",
+    "size > 0, size > most, true",
+    "most > 0, most > 1, true",
+    "by session, by other, true"
+  })
+  void aLookUpThatNeedsWhatTheOldTextHasNotKept(String part, String edited, boolean isRefused) {
+    String rules =
+        """
+        event open(session: key, other: key, user: key, most: int) if most > 0
+        event use(session: key, other: key, size: int) with user, most from last open by session within 1h
+        rule r per user { state s { on use if size > 0 -> t } state t { after 1s fail "x" -> done } }
+        """;
+    Operator operator = found(Release.highestLevel(), rules);
+
+    assertThat(apply(operator, rules.replace(part, edited), false))
+        .contains(isRefused ? "the old text has not kept" : APPLIED);
+    assertThat(apply(operator, rules.replace(part, edited), true)).isEqualTo(APPLIED);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         """

@@ -130,7 +130,6 @@ class SuspendedRuleTest {
   }
 
   @Test
-  @KnownBug("N4124")
   void orHasALookUp() {
     assertThat(releasedWithALookUp(true)).containsExactly("x");
   }
