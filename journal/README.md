@@ -59,6 +59,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [rule-parser](rule-parser.md): A hand-written parser for rules
 - [windows](windows.md): Sliding windows, kept beside the rows
 - [look-ups](look-ups.md): Giving an event the fields of an earlier one
+- [inherited-look-ups](inherited-look-ups.md): A changed rule inherits its look-ups
 - [rounding-and-counting](rounding-and-counting.md): Rounding, distinct values and long windows
 - [renamed-events](renamed-events.md): Renamed events
 - [rule-edits](rule-edits.md): Edits that reach live instances

@@ -1,6 +1,6 @@
 # N4124: a suspension forgot the violations that a gap held back
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, which is a model, in 2 of 2 runs. A deadline is missed while a source is silent, which gives a suspect. The rule is
 suspended and resumed. The source returns with no events, and the violation never came. It did come after seven kinds of edit.
@@ -14,5 +14,11 @@ Snapshots already carry both, so no format changed. At the stop it drops the vio
 
 **Cost.** None for a rule that holds nothing back. A twin of 0.4.0 still forgets them, and the other twin reports them.
 
-**Left.** A rule with a look-up still forgets them. A late event can change what another event was matched with, and the matches go at the stop, so a release could be false.
-`SuspendedRuleTest.orHasALookUp` is an expected failure.
+## Rules with look-ups
+
+These were at first left out. A late event can change what another event was matched with, and the matches go at the stop, so a release seemed unsafe.
+That was a wrong guess. A stopped rule with look-ups already takes each late event for a gap with unknown keys, and such a gap holds back whatever it could have prevented. So the exception was simply removed.
+
+**Tests.** `SuspendedRuleTest.orHasALookUp` was an expected failure. `ChangedLookupsPropertyTest` has a silent source bring random events after the suspension: no violation may be false, and with no such event all must come. It fails without the fix.
+
+**Cost.** If the source does bring late events, other keys' suspects of that time stay suspects.

@@ -1,6 +1,6 @@
 # N6956: twins of two releases differ, and a failure across an edit of a rule with a look-up has no verdict
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, which is a model, at a63be05f. It rolled three nodes from 0.3.0 and back and forward again, under rules with windows and look-ups that were edited every few seconds.
 A slow roll from 0.4.0 showed both halves again, with seed 990001. They are two bugs, and only the first has to do with the upgrade.
@@ -34,19 +34,10 @@ Beside a twin of another release, a violation takes the place of its suspect in 
 **Cause.** Each user had logged in 0.06 or 0.56 s before the edit, and used the session only after it. The new text starts with nothing to look up, so it saw none of those events.
 The old text saw them all, but it follows only keys whose windows were in use at the edit. A tester had met the same on 0.4.0 alone, and filed it under [V37](V37-handing-keys-to-a-new-text.md).
 
-**Fix.** The old text also follows a key from its first event whose match is from before the edit. In a chain, that is any match whose own look-ups can reach back so far. A failure is then a suspect whose reason starts with `edit:`.
-It needs no level, since it only adds suspects.
+**First fix.** The old text also followed a key from its first event whose match was from before the edit. That reached only lines that read a window. A model that attacked it found no verdict for other lines, nor for `at most N times in any T`.
 
-| Not used | Why |
-|---|---|
-| The old text follows every key | After a limit is raised, keys that the new text sees whole would get suspects for as long as the look-up lasts, which may be 30 days |
-| The new text takes over the old one's matches | It would close what is left, and was weighed but not built. The two texts have cuts of their own, so the old would have to keep its table as of the edit until the new got there, also in checkpoints. A text keeps only the fields that it uses, too |
+**Fix.** The new text [inherits the old one's origins](../inherited-look-ups.md), so it sees those events, and a failure is a suspect that names its past. Where the old text has not kept what the new one needs, `apply` refuses the edit unless it is `--fresh`. The first fix is gone.
 
-**Test.** `EditedLookupsTest`, two of whose cases failed before. The reference interpreter has the same rule, so the property tests and the simulator compare it.
-
-**Cost.** A replaced text with windows and look-ups now always runs for its longest duration, also with empty windows.
-
-**Left.** A rule with look-ups and no window. The old text would have to start an instance after the edit, and some twenty places take "replaced" to mean "starts nothing". The rule reports its `past` gap, and that it found `no match:`.
-`EditedLookupsTest.soItDoesInARuleWithNoWindow` is expected to fail.
-
-A model that attacked this fix found the rest wider than first written. In a rule that has a window, a failing line that reads none still has no verdict, and nor has the one-line `at most N times in any T`.
+**Tests.** `EditedLookupsTest.soItDoesInARuleWithNoWindow` was an expected failure. `ChangedLookupsPropertyTest` demands a verdict for each failure that needs only matches from before the edit, and fails without the fix.
+It also compares verdicts across cuts, restarts and spills. `InheritedLookupsTest` has an old text that waits for a source, and `RefusedEditsTest` the refusals.
+One case of `EditedLookupsTest` demanded that the old text goes on running. It now demands that it holds nothing, and the same suspect.

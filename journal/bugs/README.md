@@ -639,7 +639,7 @@ read only by its author.
 | [N4121](N4121-trace-that-starts-with-null.md) | fixed | `check` refuses a trace whose first line is `null` |
 | [N4122](N4122-mistyped-gap-is-dismissed.md) | fixed | dismissing a mistyped gap exits with 0 while a rule waits for a stated delay |
 | [N4123](N4123-replaced-node-exits-with-3.md) | fixed | a replaced node exits with 3 while its successor runs |
-| [N4124](N4124-suspension-forgets-held-violations.md) | partly fixed | a suspension forgot the violations that a gap held back |
+| [N4124](N4124-suspension-forgets-held-violations.md) | fixed | a suspension forgot the violations that a gap held back |
 | [N4125](N4125-scenarios-failed-on-starved-cores.md) | partly fixed | four fault scenarios failed on starved cores |
 | [N4141](N4141-large-post-before-finalize.md) | fixed | a large post before `upgrade finalize` stops checking, and `status` does not say why |
 | [N4160](N4160-unread-field-becomes-required.md) | fixed | a second case makes an unread field required |
@@ -710,7 +710,7 @@ read only by its author.
 | [N6751](N6751-handshakes-hold-every-rule.md) | fixed | a new backup's handshakes held every rule for seconds |
 | [N6752](N6752-slow-machines-skip-their-rehearsal.md) | fixed | the slowest machines skipped their rehearsal |
 | [N6902](N6902-alerts-are-late-after-a-fast-fill.md) | open | alerts are late after a fast fill to 200M instances |
-| [N6956](N6956-twins-differ-during-the-upgrade.md) | partly fixed | twins of two releases differ, and a failure across an edit of a rule with a look-up has no verdict |
+| [N6956](N6956-twins-differ-during-the-upgrade.md) | fixed | twins of two releases differ, and a failure across an edit of a rule with a look-up has no verdict |
 | [N6957](N6957-newcomer-turned-away-is-late.md) | open | a source that connected beside a slow link was turned away, and then was late |
 | [N6958](N6958-posts-behind-lost-packets-swap.md) | fixed | posts without times waited behind lost packets, and gave false violations |
 | [N7001](N7001-a-kill-takes-longer-than-in-0.3.0.md) | fixed | a node's kill held events for seconds |

@@ -60,10 +60,7 @@ final class WindowDoubt {
   /** No event named the binding before this, by a {@code new key}. It is kept only after a gap. */
   long mintedNs = NO_TIME;
 
-  /**
-   * Whether a window held an event when an edit replaced the rule, or a later event had a match
-   * from before that.
-   */
+  /** Whether a window held an event when an edit replaced the rule. */
   boolean wasLiveAtEdit;
 
   private boolean hasTail;
