@@ -28,7 +28,12 @@ public interface Instances {
    * Visits every instance whose binding contains this one, in no fixed order. That is cheap for a
    * binding that one of the rule's events makes, and otherwise reads all of the rule's rows.
    */
-  void forEachContaining(int rule, Binding binding, Consumer<Instance> visitor);
+  default void forEachContaining(int rule, Binding binding, Consumer<Instance> visitor) {
+    walkContaining(rule, binding, visitor).finish();
+  }
+
+  /** Does the same as a chore. No row of the rule may be stepped or moved until that is done. */
+  Chore walkContaining(int rule, Binding binding, Consumer<Instance> visitor);
 
   /**
    * Visits the instances in some states with deadlines in (afterNs, untilNs], in no fixed order.

@@ -1,5 +1,11 @@
 package io.slicewatch.engine;
 
+import java.util.function.Supplier;
+
+import java.util.Optional;
+
+import java.util.Collections;
+
 import static io.slicewatch.engine.memory.Slabs.BLOCK_BYTES;
 
 import io.slicewatch.engine.memory.Memory;
@@ -128,27 +134,35 @@ public final class Pile {
   }
 
   /**
-   * Shows an editor each record from a time on, and perhaps earlier ones. The order may change.
+   * Shows an editor each record from a time on, and perhaps earlier ones. The order may change. Nothing else may change the pile until that is done.
    *
    * @param editor gives back the same array, another in its place, or null to remove it
    * @param raisedNs the time that a record has at least once it is replaced
    */
-  public void edit(long fromNs, long raisedNs, Function<byte[], byte @Nullable []> editor) {
-    List<Bundle> before = List.copyOf(bundles);
+  public Chore edit(long fromNs, long raisedNs, Function<byte[], byte @Nullable []> editor) {
     Bundle wasOpen = open;
-    bundles.clear();
     open = null;
-    for (Bundle bundle : before) {
-      boolean isOpen = bundle.equals(wasOpen);
-      List<byte[]> records =
-          bundle.latestNs >= fromNs || isOpen ? recordsOf(bundle.read(bundle.length)) : List.of();
-      List<byte[]> edited = records.stream().map(editor).filter(Objects::nonNull).toList();
-      if (edited.equals(records) && !isOpen) {
-        keep(bundle);
-      } else {
-        bundle.release();
-        edited.forEach(record -> add(record, Math.max(bundle.latestNs, raisedNs)));
-      }
+    Supplier<Chore> editFirst =
+        () -> {
+          Bundle bundle = bundles.getFirst();
+          boolean isOpen = bundle.equals(wasOpen);
+          List<byte[]> records =
+              bundle.latestNs >= fromNs || isOpen ? recordsOf(bundle.read(bundle.length)) : List.of();
+          List<byte[]> edited = new ArrayList<>();
+          return Chore.over(records.iterator(), record -> Optional.ofNullable(editor.apply(record)).ifPresent(edited::add))
+              .then(Chore.atOnce(() -> replaceFirst(edited.equals(records) && !isOpen ? null : edited, raisedNs)));
+        };
+    return Chore.inOrder(Collections.nCopies(bundles.size(), editFirst).iterator());
+  }
+
+  /** Moves the first bundle to the end, or adds other records there in its place. */
+  private void replaceFirst(@Nullable List<byte[]> edited, long raisedNs) {
+    Bundle bundle = bundles.removeFirst();
+    if (edited == null) {
+      keep(bundle);
+    } else {
+      bundle.release();
+      edited.forEach(record -> add(record, Math.max(bundle.latestNs, raisedNs)));
     }
   }
 

@@ -57,7 +57,7 @@ final class PileTest {
   void aCopyKeepsItsRecordsWhileThePileChanges() {
     Pile.Copy before = pile.copy();
     add(RECORDS);
-    pile.edit(0, 0, record -> number(record) % 2 == 0 ? record : null);
+    pile.edit(0, 0, record -> number(record) % 2 == 0 ? record : null).finish();
 
     assertThat(numbers(before)).isEqualTo(IntStream.range(0, RECORDS).boxed().toList());
     assertThat(numbers(pile.copy()))
@@ -73,7 +73,7 @@ final class PileTest {
         record -> {
           shown.add(number(record));
           return record;
-        });
+        }).finish();
 
     assertThat(shown).hasSizeLessThan(1_000).contains(RECORDS - 500, RECORDS - 1);
     assertThat(numbers(pile.copy())).hasSize(RECORDS);

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.Chore;
+
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -52,12 +54,10 @@ final class Abandoned {
     }
   }
 
-  void dismiss(Predicate<Stretch> covered) {
-    dropsByBinding.forEachChosen(
-        (_, _) -> true, binding -> put(binding, Drops.without(drops(binding), covered)));
-    if (isEmpty()) {
-      clear();
-    }
+  Chore dismiss(Predicate<Stretch> covered) {
+    return dropsByBinding
+        .walkChosen((_, _) -> true, binding -> put(binding, Drops.without(drops(binding), covered)))
+        .then(Chore.atOnce(dropsByBinding::trim));
   }
 
   void clear() {

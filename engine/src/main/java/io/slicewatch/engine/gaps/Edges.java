@@ -365,11 +365,11 @@ final class Edges {
   }
 
   private void blurUnder(Binding binding, long timeNs, Cause cause, Case.TimerListener listener) {
-    ScratchMap<Case> matching = cases.matching(binding, timeNs, 0, true, listener);
-    matching.drain((_, doubt) -> {
+    cases.openMatching(binding, timeNs, 0, true, listener).finish();
+    cases.opened.drain((_, doubt) -> {
       doubt.blur(binding.mask(), cause);
       cases.keep(doubt, timeNs);
-    });
+    }).finish();
   }
 
   /** The hidden events that may have touched a binding by a time, if any may. */

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.Collection;
+
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Times;
@@ -36,6 +38,11 @@ final class Ledger {
   private long lastStartNs = Long.MIN_VALUE;
   private int pruneAtSize = LEAST_SIZE_TO_PRUNE;
 
+  /** The dismissals of single gaps that are long past, and that only a window can still need. */
+  final List<Dismissed> old = new ArrayList<>();
+
+  private int manyOld = LEAST_SIZE_TO_PRUNE;
+
   /** Adds a notice. No rule version can still start at or before {@code passedNs}. */
   void add(GapNotice notice, LongSupplier passedNs) {
     if (note(notice) && notices.size() >= pruneAtSize) {
@@ -68,7 +75,7 @@ final class Ledger {
     notices.removeIf(notice -> !(notice instanceof Dismissed) && over.contains(notice.gapId()));
   }
 
-  /** Forgets the dismissals that cover no more than a later one of all gaps has long done. */
+  /** Forgets the dismissals that cover no more than a later one has long done, and lists the {@link #old}. */
   private void forgetRepeatedDismissals(long passedNs) {
     Set<Long> gapIds =
         notices.stream()
@@ -76,17 +83,37 @@ final class Ledger {
             .map(GapNotice::gapId)
             .collect(Collectors.toSet());
     long coveredNs = Long.MIN_VALUE;
+    Set<Long> dismissedLater = new HashSet<>();
+    old.clear();
     for (Dismissed word : dismissalsBefore(Times.plus(passedNs, -LONG_AGO_NS)).reversed()) {
       boolean isOfAll = word.gapId() == Gap.ALL;
       if (isOfAll
           ? word.loggedNs() <= coveredNs
-          : word.atNs() <= coveredNs && !gapIds.contains(word.gapId())) {
-        dismissals.remove(word);
-        notices.remove(word);
+          : !gapIds.contains(word.gapId()) && (word.atNs() <= coveredNs || !dismissedLater.add(word.gapId()))) {
+        remove(word);
       } else if (isOfAll) {
         coveredNs = Math.max(coveredNs, word.throughNs(word.lagging().keySet()));
+      } else if (!gapIds.contains(word.gapId())) {
+        old.add(word);
       }
     }
+  }
+
+  private void remove(Dismissed word) {
+    dismissals.remove(word);
+    notices.remove(word);
+  }
+
+  boolean hasManyOld() {
+    return old.size() >= manyOld;
+  }
+
+  /** Forgets some of the {@link #old}. The rest are not many until there are as many again. */
+  void forget(Collection<Dismissed> unneeded) {
+    unneeded.forEach(this::remove);
+    old.removeIf(word -> !dismissals.contains(word));
+    manyOld = Math.max(LEAST_SIZE_TO_PRUNE, 2 * old.size());
+    pruneAtSize = Math.max(LEAST_SIZE_TO_PRUNE, 2 * notices.size());
   }
 
   List<Dismissed> dismissalsBefore(long timeNs) {

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.Chore;
+
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -203,8 +205,8 @@ final class Losses {
           keep(doubt, event);
         });
     if (possible != null && !pins && !shape.isScope(shape.mask(trigger))) {
-      judge.concerns(
-          cases.fromRows(event.binding(), null, event.timeNs()), null, null, possible, event, drop);
+      Case own = cases.fromRows(event.binding(), null, event.timeNs());
+      cases.chores.add(Chore.atOnce(() -> judge.concerns(own, null, null, possible, event, drop)));
     }
   }
 
@@ -232,23 +234,27 @@ final class Losses {
       taker.accept(cases.peek(binding, event.timeNs(), event.errorNs()));
       return;
     }
-    ScratchMap<Case> touched =
-        cases.matching(binding, event.timeNs(), event.errorNs(), true, judge);
+    cases.chores.add(() -> cases.openMatching(binding, event.timeNs(), event.errorNs(), true, judge));
+    cases.chores.add(Chore.atOnce(() -> openRacedAndPin(event, pins)));
+    cases.chores.add(() -> cases.opened.drain((_, doubt) -> taker.accept(doubt)));
+  }
+
+  private void openRacedAndPin(Occasion.Event event, boolean pins) {
+    Binding binding = event.binding();
     if (!cases.shape().isFlat() && !cases.shape().isFull(event.route().trigger())) {
       edges
           .races()
           .forEachContaining(
               binding,
               child -> {
-                if (!touched.has(child) && racesInChild(child, event)) {
-                  touched.put(child, cases.peek(child, event.timeNs(), event.errorNs()));
+                if (!cases.opened.has(child) && racesInChild(child, event)) {
+                  cases.opened.put(child, cases.peek(child, event.timeNs(), event.errorNs()));
                 }
               });
     }
     if (pins) {
-      touched.put(binding, cases.pin(binding, event.timeNs()));
+      cases.opened.put(binding, cases.pin(binding, event.timeNs()));
     }
-    touched.drain((_, doubt) -> taker.accept(doubt));
   }
 
   /** A reader reaches one engine only, which may not be the one that reports for the binding. */

@@ -1,5 +1,9 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.function.Consumer;
+
+import io.slicewatch.engine.Chore;
+
 import static io.slicewatch.engine.gaps.Step.TIMER;
 
 import io.slicewatch.engine.Binding;
@@ -125,7 +129,7 @@ final class Marker {
       deferredPart = null;
     }
     if (!deferred.isEmpty()) {
-      deferred.drain(this::put);
+      deferred.drain(this::put).finish();
     }
     deferredRoute = null;
   }
@@ -206,14 +210,13 @@ final class Marker {
     deferredPart = () -> notePart(part, trigger, timeNs, errorNs);
     if (isForRows && shape.mayEnd(trigger)) {
       Step step = event.step(shape);
-      rows.forEachContaining(
-          shape.version.index(),
-          part,
+      Consumer<Instance> noteIfEnding =
           row -> {
             if (ends(row, step)) {
               note(row.binding(), row, row.state(), trigger, true, timeNs, errorNs);
             }
-          });
+          };
+      cases.chores.add(() -> rows.walkContaining(shape.version.index(), part, noteIfEnding));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.Chore;
+
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -121,8 +123,8 @@ final class Marks {
   }
 
   /** Visits the whole bindings that contain an event's, and whose marks count at a time. */
-  void forEachContaining(Binding event, long timeNs, Consumer<Binding> visitor) {
-    map.forEachContaining(
+  Chore walkContaining(Binding event, long timeNs, Consumer<Binding> visitor) {
+    return map.walkContaining(
         event,
         binding -> {
           if (find(binding, timeNs) != null) {
@@ -192,7 +194,7 @@ final class Marks {
 
   /** Puts off the expiry, and so the limit, of each mark that is live when timers get longer. */
   void prolong(long nowNs, long byNs) {
-    map.forEachChosen((_, bytes) -> expiryNs(bytes) >= nowNs, binding -> prolong(binding, byNs));
+    map.walkChosen((_, bytes) -> expiryNs(bytes) >= nowNs, binding -> prolong(binding, byNs)).finish();
   }
 
   private void prolong(Binding binding, long byNs) {
@@ -206,8 +208,8 @@ final class Marks {
   }
 
   /** Removes some of the marks of whole bindings. */
-  void removeIf(Predicate<Mark> goes) {
-    map.forEachChosen(
+  Chore removeIf(Predicate<Mark> goes) {
+    return map.walkChosen(
         (key, bytes) -> key.mask() == fullMask && goes.test(decode(bytes)), map::remove);
   }
 

@@ -145,7 +145,7 @@ final class QuietKeys {
   /** Puts off the lulls that are not complete when timers get longer. */
   void prolong(long nowNs, long byNs) {
     pass(nowNs - 1);
-    busy.forEachChosen((_, _) -> true, each -> put(each, Value.later(untilNs(each), byNs)));
+    busy.walkChosen((_, _) -> true, each -> put(each, Value.later(untilNs(each), byNs))).finish();
   }
 
   /** Frees what no step after a time can need. */

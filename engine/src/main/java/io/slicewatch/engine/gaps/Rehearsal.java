@@ -54,7 +54,7 @@ public final class Rehearsal {
   Rehearsal(EngineCore engine, RuleVersion rule, Supplier<@Nullable Cases> doubted) {
     this.engine = engine;
     this.shape = new RuleShape(rule);
-    this.rowsAlone = new Cases(shape, engine, new Room());
+    this.rowsAlone = new Cases(shape, engine, new Room(), new Chores());
     this.doubted = doubted;
   }
 

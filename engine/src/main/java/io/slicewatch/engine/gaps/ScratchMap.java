@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.Chore;
+
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -62,15 +64,18 @@ final class ScratchMap<V> {
   }
 
   /** Takes out every entry, each after those whose bindings are inside its own. */
-  void drain(BiConsumer<Binding, V> taker) {
-    while (!isEmpty()) {
-      Map.Entry<Binding, V> near = few.firstEntry();
-      Binding next = rest.firstDueBy(0);
-      if (next == null || (near != null && near.getKey().mask() <= next.mask())) {
-        next = few.firstKey();
+  Chore drain(BiConsumer<Binding, V> taker) {
+    return mayGoOn -> {
+      while (!isEmpty() && mayGoOn.getAsBoolean()) {
+        Map.Entry<Binding, V> near = few.firstEntry();
+        Binding next = rest.firstDueBy(0);
+        if (next == null || (near != null && near.getKey().mask() <= next.mask())) {
+          next = few.firstKey();
+        }
+        taker.accept(next, Objects.requireNonNull(remove(next)));
       }
-      taker.accept(next, Objects.requireNonNull(remove(next)));
-    }
+      return isEmpty();
+    };
   }
 
   void clear() {

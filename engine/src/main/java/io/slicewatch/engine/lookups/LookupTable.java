@@ -261,7 +261,7 @@ final class LookupTable {
               .replace(origins, map, scratch);
           relief.run();
         };
-    old.map.forEachChosen((key, _) -> key.mask() == old.index, key -> taker.accept(old.open.peek(key)));
+    old.map.walkChosen((key, _) -> key.mask() == old.index, key -> taker.accept(old.open.peek(key))).finish();
     old.open.forEach(taker);
   }
 

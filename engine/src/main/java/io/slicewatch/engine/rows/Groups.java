@@ -64,11 +64,11 @@ final class Groups {
     return true;
   }
 
-  /** Visits the rows of all moved groups. The visitor must change nothing. */
-  void forEachMovedRow(IntConsumer visitor) {
+  /** Visits the first row of each moved group. */
+  void forEachMovedList(IntConsumer visitor) {
     groups.forEach(group -> {
       if (group.moved) {
-        partial.forEachFrom(group.head, visitor);
+        visitor.accept(group.head);
       }
     });
   }

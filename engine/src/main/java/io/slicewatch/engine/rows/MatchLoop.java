@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.Chore;
+
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.windows.WindowStep;
@@ -119,19 +121,19 @@ final class MatchLoop {
       long match = matches[step];
       RoutePlan plan = plans[Matches.plan(match)];
       int record = Matches.record(match);
-      boolean watched = !interest.isIdle() || events.isFlagged(record);
+      boolean watched = !interest.isIdle() || events.isFlagged(record) || run.hasShownEvent;
       if (!watched && plan.touchesOneRow && stepper.applyEvent(plan, events, match)) {
         continue;
       } else if (!fireBefore(run, events.timeNs(record), watched)) {
         return step;
       } else if (watched && run.unfinished == null) {
-        if (!run.rule.hasWindows() || applyToWindows(plan.route, block, events.event(record))) {
+        if (run.hasShownEvent || !run.rule.hasWindows() || applyToWindows(plan.route, block, events.event(record))) {
           applyWatched(block, plan, match);
         }
       } else {
         stepper.applyEvent(plan, events, match);
       }
-      if (run.unfinished != null) {
+      if (run.isInEvent()) {
         return step;
       }
     }
@@ -159,20 +161,47 @@ final class MatchLoop {
 
   /** Shows an event to the gap hooks, and applies it unless it was lost or late. */
   private void applyWatched(EventBlock block, RoutePlan plan, long match) {
-    int rule = plan.run.index;
+    RuleRun run = plan.run;
     int event = events.event(Matches.record(match));
-    if (block.flags(event) != 0) {
-      watchedRules.hooks.lost(plan.route, block, event);
-      watchedRules.ask(rule);
-      return;
+    boolean isLost = block.flags(event) != 0;
+    if (!run.hasShownEvent && (isLost || isOfInterest(plan, match))) {
+      if (plan.partials == null) {
+        show(plan.route, block, event);
+      } else {
+        EventBlock alone = new EventBlock(1);
+        alone.addAll(block, event, event + 1);
+        run.doubts = watchedRules.hooks.inTurns(() -> show(plan.route, alone, 0));
+        goOnWithDoubts(run);
+      }
     }
-    Interest interest = watchedRules.interest(rule);
-    if (interest.inEvent(plan.trigger)
-        && (plan.run.rule.hasWindowsOrLookups()
-            || interest.byKey().passes(plan.trigger, matched.hash(match)))) {
-      watchedRules.hooks.beforeEvent(plan.route, block, event);
-      watchedRules.ask(rule);
-    }
+    run.hasShownEvent = run.doubts != null;
+    if (!isLost && !run.hasShownEvent) {
     stepper.applyWatched(plan, events, match);
+    }
+  }
+
+  private boolean isOfInterest(RoutePlan plan, long match) {
+    Interest interest = watchedRules.interest(plan.run.index);
+    return interest.inEvent(plan.trigger)
+        && (plan.run.rule.hasWindowsOrLookups()
+            || interest.byKey().passes(plan.trigger, matched.hash(match)));
+  }
+
+  private void show(Route route, EventBlock block, int event) {
+    if (block.flags(event) != 0) {
+      watchedRules.hooks.lost(route, block, event);
+    } else {
+      watchedRules.hooks.beforeEvent(route, block, event);
+    }
+    watchedRules.ask(route.rule().index());
+  }
+
+  /** Goes on with a rule's {@link RuleRun#doubts}, and tells whether they are done. */
+  boolean goOnWithDoubts(RuleRun run) {
+    if (run.doubts != null && run.doubts.goOn(() -> interruptions.mayReview(run))) {
+      run.doubts = null;
+      watchedRules.ask(run.index);
+    }
+    return run.doubts == null;
   }
 }

@@ -24,8 +24,9 @@ final class ParentSteps {
    * Where a parent's event was interrupted: at a place in the listed members of a partial index.
    *
    * @param unlisted the first rows of the lists that are still to be added to those
+   * @param mover if those are another partial index's moved rows, which are being rewritten first, that index
    */
-  record Unfinished(int partial, IntStack members, int next, Deque<Integer> unlisted) {}
+  record Unfinished(int partial, IntStack members, int next, Deque<Integer> unlisted, @Nullable PartialIndex mover) {}
 
   /** What reading a page from disk costs, in steps. */
   private static final int STEPS_PER_READ = 128;
@@ -40,7 +41,6 @@ final class ParentSteps {
 
   private final Row row = new Row();
   private final BoundKeys rowKeys = new BoundKeys();
-  private final IntConsumer addMember = this::addMember;
   private final List<Group> moving = new ArrayList<>();
   private final IntStack targets = new IntStack();
 
@@ -65,39 +65,38 @@ final class ParentSteps {
     cause = eventCause;
     RuleRun run = partials[0].table.run;
     Unfinished before = run.unfinished;
-    int first = 0;
+    int partial = 0;
     if (before != null) {
       run.unfinished = null;
       members = before.members;
       unlisted = before.unlisted;
-      stepChildren(partials, before.partial, before.next, route);
-      first = before.partial + 1;
+      partial = visitListed(partials, before.partial, before.next, route, before.mover);
     }
-    for (int partial = first; partial < partials.length && run.unfinished == null; partial++) {
-      stepPartial(partials[partial], keys, route);
-      if (!unlisted.isEmpty()) {
-        stepChildren(partials, partial, 0, route);
-      }
+    while (partial < partials.length && run.unfinished == null) {
+      PartialIndex mover = stepPartial(partials[partial], keys, route);
+      partial = unlisted.isEmpty() && mover == null ? partial + 1 : visitListed(partials, partial, 0, route, mover);
     }
   }
 
-  private void stepChildren(PartialIndex[] partials, int partial, int from, Route route) {
+  /** Steps the listed children, or rewrites a mover's rows, and returns the partial index to go on with. */
+  private int visitListed(PartialIndex[] partials, int partial, int from, Route route, @Nullable PartialIndex mover) {
     Table table = partials[partial].table;
-    IntConsumer step = ref -> stepMember(table, ref, route);
+    IntConsumer step = mover == null ? ref -> stepMember(table, ref, route) : ref -> writeOutMove(table, ref);
     for (int next = from; next < members.size() || !unlisted.isEmpty(); ) {
       if (interruptions.isDue(table.run)) {
-        table.run.unfinished = new Unfinished(partial, members, next, unlisted);
+        table.run.unfinished = new Unfinished(partial, members, next, unlisted, mover);
         members = new IntStack();
         unlisted = new ArrayDeque<>();
-        return;
+        return partial;
       } else if (!unlisted.isEmpty()) {
-        listSome(partials[partial]);
+        listSome(mover == null ? partials[partial] : mover);
         continue;
       }
       int end = Math.min(members.size(), next + interruptions.sliceRows());
       next = visitMembers(table, next, end, step, () -> table.run.hasMetOverflow);
     }
     members.clear();
+    return mover == null ? partial + 1 : partial;
   }
 
   /** Lists a slice of members. All are listed before any is stepped, which changes the lists. */
@@ -164,8 +163,8 @@ final class ParentSteps {
     }
   }
 
-  /** Steps or moves the rows of one table that contain the event's binding, or lists them. */
-  private void stepPartial(PartialIndex partial, BoundKeys keys, Route route) {
+  /** Steps or moves the rows of one table that contain the event's binding, or lists them. If another partial index's moved rows must be rewritten first, it lists those and returns that index. */
+  private @Nullable PartialIndex stepPartial(PartialIndex partial, BoundKeys keys, Route route) {
     int found = partial.find(keys);
     if (found != NONE && !RowStore.isTag(found)) {
       found = partial.promoteIfLong(found, keys);
@@ -176,21 +175,21 @@ final class ParentSteps {
         next = partial.next(store.address(ref));
         stepper.stepRow(partial.table, ref, route);
       }
-      return;
+      return null;
     }
     PartialIndex mover = partial.table.movedPartial;
     if (mover != null
         && !partial.groups.areCurrent()
         && partial.groups.shouldDisplace(mover, partial.family(found))) {
-      writeOutMoves(mover);
-      stepPartial(partial, keys, route);
-      return;
+      mover.groups.forEachMovedList(unlisted::add);
+      return mover;
     }
     if (partial.groups.areCurrent()) {
       moveGroups(partial.family(found), route);
     } else {
       Arrays.stream(partial.family(found).groups).forEach(this::listSlotLater);
     }
+    return null;
   }
 
   /** Moves the groups that the event treats alike, and lists the members that it does not. */
@@ -267,23 +266,19 @@ final class ParentSteps {
     return counted >= rows;
   }
 
-  /** Gives every row of a moved group its true state, so that no group overrules it. */
-  private void writeOutMoves(PartialIndex mover) {
-    Table table = mover.table;
-    mover.groups.forEachMovedRow(addMember);
-    forEachMember(
-        table,
-        ref -> {
-          long address = store.address(ref);
-          table.loadKeys(address, rowKeys);
-          table.readHead(address, row);
-          if (row.state == Line.DONE) {
-            table.remove(ref, address, rowKeys, row);
-          } else {
-            table.layout.readVariables(address, frame);
-            table.update(ref, address, rowKeys, row, frame);
-          }
-        });
+  /** Gives a row of a moved group its true state, so that no group overrules it. */
+  private void writeOutMove(Table table, int ref) {
+    table.run.stepsInTurn++;
+    countRead(table, ref);
+    long address = store.address(ref);
+    table.loadKeys(address, rowKeys);
+    table.readHead(address, row);
+    if (row.state == Line.DONE) {
+      table.remove(ref, address, rowKeys, row);
+    } else {
+      table.layout.readVariables(address, frame);
+      table.update(ref, address, rowKeys, row, frame);
+    }
   }
 
   private void addMember(int ref) {
@@ -295,11 +290,6 @@ final class ParentSteps {
     table.run.stepsInTurn++;
     countRead(table, ref);
     stepper.stepRow(table, ref, route);
-  }
-
-  private void forEachMember(Table table, IntConsumer action) {
-    visitMembers(table, 0, members.size(), action, () -> false);
-    members.clear();
   }
 
   /** Returns where it stopped, which is after one member at least. */

@@ -1,5 +1,9 @@
 package io.slicewatch.engine.rows;
 
+import java.util.stream.IntStream;
+
+import io.slicewatch.engine.Chore;
+
 import static io.slicewatch.engine.rows.RowStore.NONE;
 
 import io.slicewatch.engine.memory.Buckets;
@@ -95,15 +99,15 @@ final class PartialIndex {
     return familySize * (1 + store.partialBytes / PARTIAL_BYTES_PER_STEP);
   }
 
-  /** Visits the rows that {@link #find} found. The visitor must change nothing. */
-  void forEachRow(int found, IntConsumer visitor) {
+  /** Visits the first row of each list that {@link #find} found. The visitor must change nothing. */
+  void forEachList(int found, IntConsumer visitor) {
     if (!RowStore.isTag(found)) {
-      forEachFrom(found, visitor);
+      visitor.accept(found);
       return;
     }
     for (Group first : family(found).groups) {
       for (Group group = first; group != null; group = group.next) {
-        forEachFrom(group.head, visitor);
+        visitor.accept(group.head);
       }
     }
   }
@@ -112,6 +116,11 @@ final class PartialIndex {
     for (int ref = first; ref != NONE; ref = next(store.address(ref))) {
       visitor.accept(ref);
     }
+  }
+
+  Chore walkFrom(int first, IntConsumer visitor) {
+    return Chore.over(
+        IntStream.iterate(first, ref -> ref != NONE, ref -> next(store.address(ref))).iterator(), visitor::accept);
   }
 
   @Nullable Group movedGroup(long address) {

@@ -1,5 +1,11 @@
 package io.slicewatch.engine.rows;
 
+import java.util.function.BooleanSupplier;
+
+import java.util.function.Supplier;
+
+import io.slicewatch.engine.Chore;
+
 import io.slicewatch.engine.AgeFilter;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
@@ -68,6 +74,7 @@ public final class RowEngine implements Engine {
   private final Lookups lookups;
   private final OtherDoubts others;
   private final WatchedRules watchedRules;
+  private final OldDismissals oldDismissals;
   private final Timers timers;
   private final MatchLoop loop;
   private Program program;
@@ -94,6 +101,7 @@ public final class RowEngine implements Engine {
     this.races = new Races(this, windows, caveats);
     this.watchedRules = new WatchedRules(new Doubts(this, range, races));
     this.lookups = new Lookups(this, watchedRules.hooks, races, windows, stepDigests);
+    this.oldDismissals = new OldDismissals(watchedRules.hooks, windows);
     this.others = new DoubtAnswers(races, windows, lookups);
     store.doubtBytes =
         () -> watchedRules.hooks.bytes() + races.bytes() + windows.bytes() + lookups.bytes();
@@ -194,24 +202,25 @@ public final class RowEngine implements Engine {
     watchedRules.reset(runs.length);
     for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
       int index = rule;
-      runAt(rule, notice.atNs(), () -> lookups.notice(index, notice));
+      Runnable telling = () -> lookups.notice(index, notice);
+      // Look-ups weigh their earlier events against gaps that a later notice would make them forget.
+      boolean takesTurns = !program.rule(rule).hasLookups();
+      runInTurnsAt(rule, notice.atNs(), takesTurns ? () -> gaps().inTurns(telling) : Chore.atOnce(telling));
     }
   }
 
   @Override
   public void runAt(int rule, long timeNs, Runnable action) {
-    if (interruptions.has(rule) || !tryAt(rule, timeNs, action)) {
-      interruptions.postpone(rule, () -> tryAt(rule, timeNs, action));
-    }
+    runInTurnsAt(rule, timeNs, Chore.atOnce(action));
   }
 
-  private boolean tryAt(int rule, long timeNs, Runnable action) {
-    if (timeNs > BEGINNING && !fireTimers(rule, timeNs - 1)) {
-      return false;
+  private void runInTurnsAt(int rule, long timeNs, Supplier<Chore> action) {
+    Chore earlierTimers = _ -> timeNs == BEGINNING || fireTimers(rule, timeNs - 1);
+    Chore all = earlierTimers.then(action).then(Chore.atOnce(() -> watchedRules.ask(rule)));
+    BooleanSupplier goOn = () -> all.goOn(() -> runs[rule] == null || interruptions.mayReview(runs[rule]));
+    if (interruptions.has(rule) || !goOn.getAsBoolean()) {
+      interruptions.postpone(rule, goOn);
     }
-    action.run();
-    watchedRules.ask(rule);
-    return true;
   }
 
   @Override
@@ -225,6 +234,7 @@ public final class RowEngine implements Engine {
         }
       }
       tidier.afterAdvance(started);
+      oldDismissals.tidy();
       spiller.relieveInPause(timeNs);
     } finally {
       Reference.reachabilityFence(this);
@@ -487,9 +497,9 @@ public final class RowEngine implements Engine {
   }
 
   @Override
-  public void forEachContaining(int rule, Binding binding, Consumer<Instance> visitor) {
+  public Chore walkContaining(int rule, Binding binding, Consumer<Instance> visitor) {
     requireOpen();
-    inspector.forEachContaining(rule, binding, visitor);
+    return inspector.walkContaining(rule, binding, visitor);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.slicewatch.engine.rows;
 
+import java.util.function.Supplier;
+
+import io.slicewatch.engine.Chore;
+
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Evidence;
@@ -159,17 +163,16 @@ final class RowInspector {
     table.layout.readVariables(address, frame);
   }
 
-  void forEachContaining(int rule, Binding binding, Consumer<Instance> visitor) {
-    RuleRun run = engine.runIfStarted(rule);
-    if (run != null) {
-      forEachContaining(run, binding, visitor);
-    }
+  Chore walkContaining(int rule, Binding binding, Consumer<Instance> visitor) {
     if (store.rings != null) {
       store.rings.reader().forEachContaining(rule, binding, each -> visitor.accept(instance(each)));
     }
+    RuleRun run = engine.runIfStarted(rule);
+    return run == null ? Chore.DONE : walkContaining(run, binding, visitor);
   }
 
-  private void forEachContaining(RuleRun run, Binding binding, Consumer<Instance> visitor) {
+  private Chore walkContaining(RuleRun run, Binding binding, Consumer<Instance> visitor) {
+    List<Supplier<Chore>> lists = new ArrayList<>();
     Instance exact = find(run, binding);
     if (exact != null) {
       visitor.accept(exact);
@@ -181,11 +184,14 @@ final class RowInspector {
       PartialIndex partial = table.partial(binding.mask());
       BoundKeys keys = keys(run, binding);
       if (partial != null) {
-        partial.forEachRow(partial.find(keys), ref -> visitIfLive(table, ref, visitor));
+        partial.forEachList(
+            partial.find(keys),
+            first -> lists.add(() -> partial.walkFrom(first, ref -> visitIfLive(table, ref, visitor))));
       } else {
         table.shelves.forEach(page -> scan(page, keys, binding.mask(), visitor));
       }
     }
+    return Chore.inOrder(lists.iterator());
   }
 
   void forEachDue(

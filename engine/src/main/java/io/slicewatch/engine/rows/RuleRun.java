@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.Chore;
+
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
@@ -49,8 +51,14 @@ final class RuleRun {
    */
   int stoppedAtTrigger = -1;
 
-  /** The children that a parent's event has yet to step. Until it has, no row may be moved. */
+  /** The children that a parent's event has yet to step. */
   ParentSteps.@Nullable Unfinished unfinished;
+
+  /** What the gap hooks have yet to do for a parent's event, before any row takes it. */
+  @Nullable Chore doubts;
+
+  /** Whether they have been shown the event at which the rule was interrupted. */
+  boolean hasShownEvent;
 
   RuleRun(Program program, int index, RowStore store, int familySize) {
     this.index = index;
@@ -75,6 +83,11 @@ final class RuleRun {
     for (Table table : tables) {
       table.layout.follow(rule);
     }
+  }
+
+  /** Whether it has stopped among a parent's children. No row may be moved then. */
+  boolean isInEvent() {
+    return unfinished != null || doubts != null;
   }
 
   long[] countByState() {

@@ -50,7 +50,7 @@ final class Tidier {
   private void removeEndedGroups(int rows) {
     for (int left = rows; left > 0 && !store.endedGroups.isEmpty(); left--) {
       Group group = store.endedGroups.getLast();
-      if (group.family.partial.table.run.unfinished != null) {
+      if (group.family.partial.table.run.isInEvent()) {
         return;
       } else if (group.size > 0) {
         group.family.partial.table.evacuate(group.head, keys, row);
@@ -67,7 +67,7 @@ final class Tidier {
         return;
       }
       RowPage page = store.pageIfLive(pageHand);
-      if (page == null || store.pages.isCold(pageHand) || page.table.run.unfinished != null) {
+      if (page == null || store.pages.isCold(pageHand) || page.table.run.isInEvent()) {
         continue;
       }
       boolean eager = store.holes > 2 * store.liveRows || page.table.shelves.isRefilled(pageHand);

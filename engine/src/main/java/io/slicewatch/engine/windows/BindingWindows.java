@@ -1,5 +1,9 @@
 package io.slicewatch.engine.windows;
 
+import io.slicewatch.engine.gaps.GapNotice;
+
+import java.util.stream.LongStream;
+
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -77,6 +81,16 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
       log.read(in);
     }
     doubt.readTail(in);
+  }
+
+  /** The IDs of the drops that an entry of the map names. */
+  static LongStream dropsIn(Binding key, byte[] value, WindowPlan plan, SpillingMap map) {
+    if ((key.mask() & CHUNK_KEY) != 0) {
+      return LongStream.empty();
+    }
+    BindingWindows copy = new BindingWindows(key, plan, map);
+    copy.read(value);
+    return copy.doubt.drops.stream().mapToLong(GapNotice::gapId);
   }
 
   /** Whether a step surely takes no line, whatever its windows truly hold. */

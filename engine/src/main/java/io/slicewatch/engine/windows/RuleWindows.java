@@ -1,5 +1,11 @@
 package io.slicewatch.engine.windows;
 
+import java.util.function.LongConsumer;
+
+import java.util.function.LongPredicate;
+
+import io.slicewatch.engine.Chore;
+
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EngineCore;
@@ -364,6 +370,13 @@ final class RuleWindows {
   private long mintedNs(Binding parent, long nowNs) {
     long mintedNs = copyOf(parent).doubt.mintedNs;
     return nowNs <= Times.plus(mintedNs, plan.mintKeptNs()) ? mintedNs : WindowDoubt.NO_TIME;
+  }
+
+  /** Finds the IDs of some of the drops that stored bindings name. */
+  Chore findDrops(LongPredicate isWanted, LongConsumer taker) {
+    return map.walkChosen(
+        (key, value) -> BindingWindows.dropsIn(key, value, plan, map).anyMatch(isWanted),
+        key -> copyOf(key).doubt.drops.forEach(drop -> taker.accept(drop.gapId())));
   }
 
   private BindingWindows copyOf(Binding binding) {

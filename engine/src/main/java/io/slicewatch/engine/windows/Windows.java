@@ -1,5 +1,13 @@
 package io.slicewatch.engine.windows;
 
+import io.slicewatch.engine.gaps.RuleGaps;
+
+import java.util.function.LongConsumer;
+
+import java.util.function.LongPredicate;
+
+import io.slicewatch.engine.Chore;
+
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EngineCore;
@@ -127,6 +135,20 @@ public final class Windows {
   /** Whether a replaced text still follows keys whose windows were in use at the edit. */
   public boolean lingers(int rule) {
     return keys(rule) > 0 && engine.cutNs(rule) < engine.program().rule(rule).windowsLingerUntilNs();
+  }
+
+  /** Finds, among some gaps, those whose dismissal would still change a binding's doubt. */
+  public Chore findNamedGaps(LongPredicate isWanted, LongConsumer taker) {
+    for (RuleVersion version : engine.program().rules()) {
+      if (version.hasWindows() && engine.cutNs(version.index()) < version.untilNs()) {
+        taker.accept(RuleGaps.unsureId(version));
+        taker.accept(RuleGaps.unnamedDropsId(version));
+      }
+    }
+    return Chore.inOrder(
+        List.copyOf(byRule.values()).stream()
+            .<Supplier<Chore>>map(each -> () -> each.findDrops(isWanted, taker))
+            .iterator());
   }
 
   /** Hears that a rule's cut has moved. No address of a row may be held. */

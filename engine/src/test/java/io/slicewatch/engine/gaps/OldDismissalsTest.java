@@ -1,5 +1,17 @@
 package io.slicewatch.engine.gaps;
 
+import org.junit.jupiter.params.provider.ValueSource;
+
+import org.junit.jupiter.params.ParameterizedTest;
+
+import io.slicewatch.reference.TraceEvent;
+
+import io.slicewatch.engine.Input;
+
+import io.slicewatch.engine.EngineDriver;
+
+import java.util.BitSet;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
@@ -14,6 +26,13 @@ import org.junit.jupiter.api.Test;
 class OldDismissalsTest {
   private static final long MINUTE_NS = 60_000_000_000L;
   private static final int MINUTES = 10_000;
+
+  private static final BitSet FIRST_RULE = BitSet.valueOf(new long[] {1});
+  private static final String TOTAL =
+      """
+      event pay(id: key, n: int)
+      rule r per id { window paid = sum(pay.n) in any 30d  state s { on pay if paid > 10 fail "over" } }
+      """;
 
   private final Ledger ledger = new Ledger();
 
@@ -42,11 +61,39 @@ class OldDismissalsTest {
   }
 
   @Test
-  @KnownBug("N2952")
   void thoseOfSingleGapsAreBoundedToo() {
-    dismissEachMinute(minute -> new Dismissed(minute * MINUTE_NS, minute));
+    try (EngineDriver driver = new EngineDriver(TOTAL)) {
+      dismissOthersEachMinute(driver);
 
-    assertThat(ledger.dismissalsBefore(Long.MAX_VALUE).size()).isLessThan(MINUTES);
+      assertThat(driver.engine.gaps().ledger.dismissalsBefore(Long.MAX_VALUE)).hasSizeBetween(60, 400);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butOneThatAQuietKeysWindowHasYetToHearOfIsKept(boolean dismisses) {
+    try (EngineDriver driver = new EngineDriver(TOTAL)) {
+      TraceEvent refund = TraceEvent.of("pay", "app", 1, Map.of("id", "x", "n", -5L));
+      driver.queue(Input.Event.accepted(refund, 0).lost(), driver.engine.program().latestType("pay"));
+      driver.advance(2);
+      long gapId = Long.parseUnsignedLong(driver.verdicts.getFirst().gaps().getFirst().id(), 16);
+      if (dismisses) {
+        driver.engine.apply(new Dismissed(3, gapId), FIRST_RULE);
+      }
+      dismissOthersEachMinute(driver);
+
+      driver.emit((MINUTES + 1) * MINUTE_NS, "pay", "id", "x", "n", 12L);
+      driver.advance((MINUTES + 2) * MINUTE_NS);
+
+      assertThat(driver.verdicts.getLast().isViolation()).isEqualTo(dismisses);
+    }
+  }
+
+  private static void dismissOthersEachMinute(EngineDriver driver) {
+    for (long minute = 1; minute <= MINUTES; minute++) {
+      driver.engine.apply(new Dismissed(minute * MINUTE_NS, minute), FIRST_RULE);
+      driver.advance(minute * MINUTE_NS);
+    }
   }
 
   private void dismissEachMinute(IntFunction<Dismissed> dismissal) {
