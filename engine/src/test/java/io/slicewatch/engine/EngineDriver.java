@@ -141,7 +141,7 @@ public final class EngineDriver implements AutoCloseable {
   }
 
   /** Queues an event under one declaration of its type. The block must have room. */
-  void queue(Input.Event input, RoutedType type) {
+  public void queue(Input.Event input, RoutedType type) {
     byte[] fields = input.event().encode(type.schema(), input.flags() != 0);
     int source = sources.intern(input.event().source(), 0);
     int index = block.add(type.index(), input.placeNs(), source, input.sequence(), fields, 0);
