@@ -27,6 +27,9 @@ public interface EngineCore extends Instances {
   /** Counts steps that reasoning about doubt has taken against a rule's part of the turn. */
   void charge(int rule, int steps);
 
+  /** Does the same for work that must not get the rule suspended, since it ends by itself. */
+  void spend(int rule, long steps);
+
   boolean isInterrupted(int rule);
 
   /** Reads the instance with exactly this binding, or its absence, and allocates nothing. */

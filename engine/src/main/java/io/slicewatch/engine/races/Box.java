@@ -5,6 +5,10 @@ import java.util.Arrays;
 /** The least and the greatest that each variable could be, less what it is. */
 @SuppressWarnings("ArrayRecordComponent")
 record Box(long[] low, long[] high) {
+  static Box empty(int variables) {
+    return new Box(new long[variables], new long[variables]);
+  }
+
   void include(long[] amounts, int sign) {
     for (int i = 0; i < low.length; i++) {
       long[] end = (amounts[i] < 0) == (sign < 0) ? high : low;

@@ -90,15 +90,18 @@ final class FailureJudge {
     Match match = slice.matches.get(index);
     InstanceState met = races.steps().met(races.steps().read(engine, binding));
     Span tried = races.failures.triedAround(violationId(binding, match));
+    long looks = slice.margins.looks;
     Margins.Ruling ruling =
         slice.margins.judge(index, met, crossing(engine, races, binding), tried);
     Crossing crossing = ruling.crossing();
     if (crossing != null) {
       races.crossings.put(binding, crossing.toBytes(), crossing.latestNs() + 2 * RACE_NS);
     }
-    return !ruling.stands()
+    boolean isUnsure = !ruling.stands()
         || slice.margins.mayMeetOverflow(index, met)
         || readsForgottenState(commutation, match);
+    engine.spend(races.rule().index(), slice.margins.looks - looks);
+    return isUnsure;
   }
 
   /** Notes that a binding may be frozen, if a step's racers may overflow in some order. */

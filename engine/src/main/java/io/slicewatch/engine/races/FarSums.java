@@ -52,7 +52,7 @@ final class FarSums {
   }
 
   /** Such a product may overflow inside a box, and at none of its corners. */
-  private static boolean mayAddPlaces(SliceEvent event, int state) {
+  static boolean mayAddPlaces(SliceEvent event, int state) {
     Line first = event.route().firstLines()[state];
     return first != null && first.limitsPlaces();
   }

@@ -58,8 +58,7 @@ final class Interruptions {
       return false;
     }
     run.reviews++;
-    run.stepsInTurn += STEPS_PER_REVIEW;
-    run.earlierSteps -= STEPS_PER_REVIEW;
+    run.spend(STEPS_PER_REVIEW);
     return true;
   }
 

@@ -169,6 +169,11 @@ public final class RowEngine implements Engine {
   }
 
   @Override
+  public void spend(int rule, long steps) {
+    run(rule).spend(steps);
+  }
+
+  @Override
   public boolean isInterrupted(int rule) {
     return interruptions.has(rule);
   }

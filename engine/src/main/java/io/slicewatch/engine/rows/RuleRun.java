@@ -90,6 +90,12 @@ final class RuleRun {
     return unfinished != null || doubts != null;
   }
 
+  /** Uses up part of its turn, and leaves that out of its count of steps. */
+  void spend(long steps) {
+    stepsInTurn += steps;
+    earlierSteps -= steps;
+  }
+
   long[] countByState() {
     long[] counts = new long[rule.stateCount()];
     for (Table table : tables) {

@@ -64,6 +64,7 @@ final class RacingShards {
   private IntPredicate waits = _ -> false;
   private @Nullable RandomGenerator backlog;
   private boolean isInterrupted;
+  private boolean resumesInTurns;
   private int stepsPerTurn = 1;
   private long stopPeriodNs;
   private @Nullable MemoryBudget budget;
@@ -126,6 +127,12 @@ final class RacingShards {
     stepsPerTurn = steps;
     afterTurn = watcher;
     return this;
+  }
+
+  /** Does the same, and also resumes an interrupted rule for only so many steps at a time. */
+  RacingShards inBoundedTurns(int steps, Consumer<Engine> watcher) {
+    resumesInTurns = true;
+    return inTurns(steps, watcher);
   }
 
   /** Gives each engine a sieve, or none. */
@@ -364,6 +371,11 @@ final class RacingShards {
               new EngineSink(engine),
               rule -> waiting.get(rule) ? Engine.BEGINNING : stopNs(rule, frontierNs, stepNs),
               _ -> frontierNs);
+          while (resumesInTurns && !engine.interrupted().isEmpty()) {
+            engine.startTurn(stepsPerTurn, _ -> true);
+            engine.interrupted().stream().forEach(engine::resume);
+            afterTurn.accept(engine);
+          }
           engine.startTurn(Integer.MAX_VALUE, _ -> false);
           engine.interrupted().stream().forEach(engine::resume);
           feed.inbox.release(engine::cutNs, Long.MAX_VALUE);
