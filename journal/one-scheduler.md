@@ -41,7 +41,7 @@ There are three exceptions, and each has a reason that is not speed.
 
 - `AlternateTicks` makes passes longer while all is calm, and `RuleShares` finds rules to suspend. Neither rations CPU.
 - `CpuPriority` keeps its name, since the list of released shapes has it in a message that never leaves its node.
-- A turn cannot pause inside a pass, nor in [some work on doubt](bugs/N1361-doubt-takes-no-turns.md).
+- A turn cannot pause inside a pass, nor in [a few kinds of work on doubt](bugs/N1361-doubt-takes-no-turns.md).
 - The simulator's work takes no time, so no copy rests there. The rule has unit tests, and was watched on real nodes.
 
 ## Nothing moves in a catch-up

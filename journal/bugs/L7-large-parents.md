@@ -33,4 +33,4 @@ unknown, even one that ignored all of it. `Orders` now leaves such an instance a
 **Cost.** In one engine with 500,000 children each route takes 3 to 6 s in all, where the plain close takes 1.6 s. The races in a snapshot are
 format 2, and format 1 is read.
 
-**Left.** That work is one turn, so the shard's other rules wait for it. What is kept about each child in doubt counts in the memory for instances.
+**Left.** That work was one turn until [N1361](N1361-doubt-takes-no-turns.md). What is kept about each child in doubt counts in the memory for instances.

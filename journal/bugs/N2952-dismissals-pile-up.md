@@ -1,6 +1,6 @@
 # N2952: every dismissal stayed in every copy's heap and checkpoint
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that reviewed the design, by reading. `OldDismissalsTest` confirmed that nothing forgot them. No node has been seen to suffer from it.
 
@@ -13,4 +13,11 @@ By its objects' sizes each takes about 150 bytes in each copy, so a script that 
 
 **Test.** `OldDismissalsTest.thoseThatALaterDismissalOfAllRepeatsAreForgotten` failed before.
 
-**Left.** Dismissals of single gaps still add up if nobody ever dismisses all. `thoseOfSingleGapsAreBoundedToo` is expected to fail. A fix would apply each dismissal to all windows and look-ups at its time, which is one more pass over every binding.
+**Fix,** of dismissals of single gaps. An hour after one, once its gap is over, only a window can still need it, and only if it holds a dropped event with that gap's ID. When many are that old, `OldDismissals` reads all windows, 4,096 bindings in each advance, and forgets the dismissals that none names.
+It changes no window, so no answer, digest or format depends on when it runs. The next search waits until the old dismissals have doubled.
+
+**Not used.** Applying each dismissal to all windows at its time. That is a pass that writes every binding, for each dismissal, and it would change twins' digests beside the last release.
+
+**Its test.** `thoseOfSingleGapsAreBoundedToo` makes 10,000 dismissals and finds at most 400. It asked the ledger alone while it was expected to fail, and now runs an engine. `butOneThatAQuietKeysWindowHasYetToHearOfIsKept` guards against forgetting too much.
+
+**Left.** A dismissal that a quiet key's window names stays until that key's next step.

@@ -20,4 +20,4 @@ A dismissal goes through them a page at a time. In the same run the twins then h
 
 **Tests.** `DoubtOnDiskTest`. `GapsPropertyTest` gives engines random tiny budgets, so it now plays cases and marks from disk.
 
-**Left.** A parent's event still has all its children's cases in memory for that one step. A dismissal visits them all in one turn, so the shard did not answer `status` for some seconds.
+**Left.** A parent's event still has all its children's cases in memory for that one step. A dismissal visited them all in one turn, so the shard did not answer `status` for some seconds, until [N1361](N1361-doubt-takes-no-turns.md).

@@ -458,14 +458,14 @@ read only by its author.
 | [N1329](N1329-replaced-origin-with-an-unknown-key.md) | fixed | an origin with an unknown key left later matches open, though a sure one had replaced it |
 | [N1330](N1330-partly-late-event-races-only-in-a-replay.md) | fixed | a partly late event races with an earlier step only in a copy that replays |
 | [N1360](N1360-upgrade-makes-a-poster-late.md) | fixed | the upgrade made a poster's first events partly late |
-| [N1361](N1361-doubt-takes-no-turns.md) | partly fixed | work on bindings in doubt is not cut into turns |
+| [N1361](N1361-doubt-takes-no-turns.md) | fixed | work on bindings in doubt is not cut into turns |
 | [N1470](N1470-virtual-hook-is-late.md) | fixed | a shutdown hook on a virtual thread caused a false violation |
 | [N1471](N1471-inspect-shows-the-old-deadline.md) | fixed | `inspect` showed the old deadline after a timer was lengthened |
 | [N1472](N1472-takeover-never-ends.md) | fixed | `kafka` never finished taking over partitions with full windows of IDs |
 | [N1500](N1500-demo-ends-with-an-error.md) | fixed | the demo ended with an error message |
 | [N1520](N1520-leader-that-loses-packets.md) | open | alerts are late while the controller's leader loses packets |
 | [N1521](N1521-every-node-reports-to-each-lane.md) | fixed | under posts without times, every node reports to each lane that takes them |
-| [N1522](N1522-a-parents-set-steps-each-child.md) | open | a parent's `set` costs a step for each child |
+| [N1522](N1522-a-parents-set-steps-each-child.md) | partly fixed | a parent's `set` costs a step for each child |
 | [N1523](N1523-doubt-from-look-ups.md) | partly fixed | doubt from a look-up is wider than it need be |
 | [N1570](N1570-sources-start-on-too-little-cpu.md) | fixed | thousands of sources that start together on half a core do not all connect |
 | [N1590](N1590-waiting-shards-are-cut.md) | fixed | shards that only waited were cut, and the hot one was cut late |
@@ -573,7 +573,7 @@ read only by its author.
 | [N2945](N2945-digests-omit-windows.md) | fixed | twins do not compare their windows, look-ups or races |
 | [N2946](N2946-checkpoints-are-not-read-back.md) | fixed | a checkpoint replaced the last one without having been read |
 | [N2948](N2948-queued-verdicts-in-no-checkpoint.md) | fixed | verdicts that waited in the engine could be lost |
-| [N2952](N2952-dismissals-pile-up.md) | partly fixed | every dismissal stayed in every copy's heap and checkpoint |
+| [N2952](N2952-dismissals-pile-up.md) | fixed | every dismissal stayed in every copy's heap and checkpoint |
 | [N2970](N2970-killed-workers-lose-unsent-events.md) | fixed | without an agent, workers that a pool kills lose their unsent events |
 | [N2972](N2972-team-posts-to-any-address.md) | fixed | a team could have nodes post to their own machines |
 | [N3040](N3040-dropped-sum-stamped-later.md) | fixed | a failure was a violation though a dropped sum may have come first |

@@ -16,4 +16,4 @@ And if the source was retired and its gap dismissed 25 hours later, the true vio
 
 **Cost.** About 80 bytes each on disk and in every checkpoint, until the gap is dismissed. A dismissal may so report a violation whose suspect has left the log.
 
-**Left.** The end of a gap reads what it held back in one turn, in which the shard's other rules wait.
+**Left.** The end of a gap read what it held back in one turn, until [N1361](N1361-doubt-takes-no-turns.md).
