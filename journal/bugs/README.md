@@ -702,7 +702,7 @@ read only by its author.
 | [N6950](N6950-otlp-retry-after-a-failover.md) | fixed | a retried OpenTelemetry log counted twice after a failover |
 | [N6951](N6951-late-event-cancels-later-failures.md) | fixed | a late event cancels held violations that it cannot have prevented |
 | [N6952](N6952-backtest-reads-behind-a-slow-disk.md) | fixed | the simulator's backtest gave up behind a slow disk's queue |
-| [N6953](N6953-twins-list-lost-entries-differently.md) | open | twins list different gaps for one suspect after a lane has lost entries |
+| [N6953](N6953-twins-list-lost-entries-differently.md) | fixed | twins list different gaps for one suspect after a lane has lost entries |
 | [N6954](N6954-scout-forgets-a-newer-event.md) | fixed | the scout forgot an event, and reported a false violation |
 | [N6600](N6600-a-stopped-feed-rests-for-half-of-the-stop.md) | fixed | after a pause of 60 s, checking stood still for 30 s more |
 | [N6601](N6601-a-long-collection-is-taken-for-a-failure.md) | fixed | in a backlog, a long garbage collection was taken for a node's failure |
@@ -724,7 +724,7 @@ read only by its author.
 | [N7017](N7017-a-resting-twin-is-taken-for-a-level-one.md) | fixed | a resting twin was taken for a level one |
 | [N7018](N7018-plain-rotation-makes-gaps.md) | fixed | plain rotation made gaps, once the log agent proved its files |
 | [N7019](N7019-a-live-log-is-judged-by-its-name.md) | fixed | a live log was taken for a rotated one, or for another's successor, by its name |
-| [N7020](N7020-a-numbered-log-is-taken-for-a-copy.md) | open | a numbered log that starts beside a busy one is taken for its copy |
+| [N7020](N7020-a-numbered-log-is-taken-for-a-copy.md) | fixed | a numbered log that starts beside a busy one is taken for its copy |
 | [N7021](N7021-a-full-disk-freezes-a-stated-delay.md) | fixed | a full disk freezes a stated delay, and the cluster does not recover |
 | [N7100](N7100-losses-of-the-core-hide-a-slow-clock.md) | fixed | losing its core hid a slow clock from an emitter |
 | [N7101](N7101-a-node-that-is-behind-keeps-no-events.md) | fixed | a node that was behind said that the cluster keeps no events |
@@ -737,15 +737,18 @@ read only by its author.
 | [N7302](N7302-lanes-refuse-with-room.md) | fixed | lanes refused events though they had room |
 | [N7303](N7303-status-hides-a-backlog.md) | fixed | `status` hid a backlog, or said that it would end in 0 s while nothing moved |
 | [N7304](N7304-small-drops-prolong-a-mass-loss.md) | fixed | small drops kept a mass loss going |
-| [N7305](N7305-room-for-checkpoints-costs-verdicts.md) | open | the room for checkpoints grows in a burst, and costs verdicts that were near their share |
+| [N7305](N7305-room-for-checkpoints-costs-verdicts.md) | fixed | the room for checkpoints grows in a burst, and costs verdicts that were near their share |
 | [N7400](N7400-log-agent-guesses-which-file-is-which.md) | fixed | log lines are skipped or read twice, with no gap |
 | [N7401](N7401-root-agent-follows-a-users-link-to-a-log.md) | fixed | a root agent follows a user's link, and puts root's secrets in verdicts |
 | [N7402](N7402-first-tail-withdraws-every-violation.md) | fixed | starting `agent --tail` on one more host withdraws every stored violation |
 | [N7403](N7403-relayed-loss-makes-a-gap-in-1970.md) | fixed | a relayed loss makes a `clock` gap in 1970, or at the last reboot |
 | [N7404](N7404-unended-line-holds-a-hosts-rules.md) | fixed | one unended line holds all of a host's rules |
 | [N7405](N7405-odd-name-ends-the-agent-and-files-stay-open.md) | fixed | a file's name ends the agent, and finished files stay open |
-| [N7406](N7406-log-is-deleted-under-its-writer-unwatched.md) | open | a log is deleted while the agent is down, and its writer keeps it |
+| [N7406](N7406-log-is-deleted-under-its-writer-unwatched.md) | partly fixed | a log is deleted while the agent is down, and its writer keeps it |
 | [N7500](N7500-stated-wait-doubts-every-type.md) | fixed | one client's `waited_ms` put every posted type in doubt, and could be lost |
+| [N8500](N8500-a-gap-counts-as-the-first-event.md) | fixed | a gap counted as a rule's first event, and ended its past early |
+| [N8501](N8501-waits-that-covered-too-little.md) | fixed | a client's stated wait did not cover all that was queued behind it |
+| [N8502](N8502-a-barred-line-is-called-a-gap.md) | fixed | a wrong line of a type that the token lacks was called a gap, and made none |
 | [N7501](N7501-node-behind-on-rules-refuses.md) | fixed | a node that was behind on the rules refused a right post, with no gap |
 | [N7502](N7502-drain-blinds-posted-types.md) | fixed | a planned drain was a gap of 17 s for posted types |
 | [N7503](N7503-stuttering-node-stops-posted-rules.md) | fixed | one node that kept stalling stopped every rule on a posted type |
@@ -764,6 +767,13 @@ read only by its author.
 | [N7609](N7609-acknowledging-gets-404.md) | fixed | acknowledging a stored violation got a 404 |
 | [N7610](N7610-a-backtest-calls-a-failure-removed.md) | fixed | a backtest's diff said that an edit removed a failure which the new text has too |
 | [N7611](N7611-a-team-resumes-past-its-quota.md) | fixed | a team could resume a rule that its quota had suspended |
+| [N8600](N8600-idle-logs-that-come-back-are-read-again.md) | fixed | idle rotated logs that left a listing and came back were read again |
+| [N8601](N8601-a-log-comes-and-goes-while-the-agent-is-down.md) | partly fixed | a log that came and went while the agent was down left no gap |
+| [N8602](N8602-alertmanager-pages-again-for-what-is-over.md) | fixed | after a failover, Alertmanager paged again for violations that were over |
+| [N8603](N8603-a-status-page-that-hangs-holds-up-alerts.md) | fixed | a status page that hung held up Alertmanager's violations |
+| [N8604](N8604-three-rules-get-fewer-pages.md) | fixed | with three or more rules in one notification, each got fewer than 10 alerts from PagerDuty |
+| [N8605](N8605-a-paused-courier-opens-pages-again.md) | fixed | a courier that had been paused opened resolved alerts in PagerDuty again, for good |
+| [N8606](N8606-a-node-with-no-leader-ends-anothers-trouble.md) | fixed | a node with no leader resolved the alert of a trouble that lasted |
 | [N7700](N7700-retry-counts-part-of-a-record-twice.md) | fixed | an OpenTelemetry retry counted part of a record twice |
 | [N7701](N7701-live-spool-is-adopted.md) | fixed | a live Java emitter's spool was adopted once its lock was deleted |
 | [N7702](N7702-live-hosts-retires-too-much.md) | fixed | `sources retire --live-hosts` retired bridges, and sources of listed places |
@@ -782,7 +792,13 @@ read only by its author.
 | [N8003](N8003-rounds-of-credit-wait-for-readings.md) | fixed | rounds of credit waited for a few sources' readings of the clock |
 | [N8004](N8004-a-short-wait-left-a-new-agent-late.md) | fixed | with a shorter wait for newcomers, a new agent's first event was late |
 | [N8250](N8250-a-stated-wait-counts-twice.md) | fixed | a stated wait behind a slow answer counted twice, and made a gap |
-| [N8251](N8251-a-damaged-head-gives-up-a-restored-lane.md) | partly fixed | after a restore, one damaged head gave up a whole lane |
+| [N8400](N8400-lost-entries-hid-only-the-lagging-types.md) | fixed | after a restore, a lane's gap covered only the types that had lagged |
+| [N8401](N8401-an-expired-violation-is-not-withdrawn.md) | fixed | a false violation stood because it had expired |
+| [N8402](N8402-the-simulated-operator-gave-a-false-time-of-death.md) | fixed | the simulator's operator gave a false time of death |
+| [N8403](N8403-a-sum-that-nothing-reads-freezes-a-key.md) | fixed | a window's sum that nothing read put its key in doubt for good |
+| [N8404](N8404-a-search-for-violations-reads-every-rules.md) | fixed | a search for violations to withdraw read those of every rule |
+| [N8405](N8405-rounding-over-a-range-was-anything.md) | fixed | a rounded quotient of a range could be anything |
+| [N8251](N8251-a-damaged-head-gives-up-a-restored-lane.md) | fixed | after a restore, one damaged head gave up a whole lane |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
 | [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
 | [N5002](N5002-stated-delay-is-called-a-trouble.md) | fixed | a delay that a sender had stated was called a trouble |
@@ -824,7 +840,7 @@ read only by its author.
 | [N5500](N5500-status-lag-of-the-leading-rule.md) | fixed | `status` gave the lag of the leading rule as the cluster's |
 | [N5600](N5600-short-pause-withdraws-later.md) | fixed | a short pause of a node withdraws true violations up to 15 s later |
 | [N5601](N5601-message-just-after-an-adjustment.md) | fixed | just after an adjustment, a violation had the old message or none |
-| [N5602](N5602-withdrawn-just-before-a-gap.md) | partly fixed | a true violation just before a `delayed` gap was withdrawn |
+| [N5602](N5602-withdrawn-just-before-a-gap.md) | fixed | a true violation just before a `delayed` gap was withdrawn |
 | [N5650](N5650-delete-without-its-old-row.md) | fixed | a delete without its old row has null or 0 in the other columns |
 | [N5900](N5900-late-gap-renews-an-ended-mark.md) | fixed | after two late events in a rule with look-ups, twins could differ on a suspect |
 | [N5901](N5901-partly-late-event-passes-for-one-more.md) | fixed | a partly late event could give a false violation |
@@ -837,7 +853,11 @@ read only by its author.
 | [N8101](N8101-memory-kept-work-on-a-starved-node.md) | fixed | with a large state, a node that stayed short of CPU was not relieved |
 | [N8102](N8102-shards-in-doubt-are-moved-and-cut.md) | open | after a stall that drops events, a busy cluster loses ground, and moves and cuts its shards |
 | [N8103](N8103-lanes-move-among-starved-machines.md) | open | when most machines are starved, lanes move from one to the next |
-| [N8104](N8104-twins-give-up-their-state-together.md) | open | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
+| [N8450](N8450-the-lighter-rule-is-suspended.md) | fixed | of two rules that filled the memory, the lighter could be suspended |
+| [N8451](N8451-a-twin-with-dear-rules-never-copies.md) | fixed | a twin with dear rules trailed by minutes, and did not take its leader's state |
+| [N8452](N8452-status-advises-dismissing-every-gap.md) | fixed | for a lost node, `status` advised dismissing every gap, and called no rule blind |
+| [N8453](N8453-a-restored-clusters-past-ends-too-soon.md) | fixed | after `restore`, the past ended before the applications had reached the new cluster |
+| [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
 | [N8050](N8050-a-quiet-source-holds-up-each-round.md) | fixed | a quiet source held up each round of a backlog |
@@ -851,4 +871,5 @@ read only by its author.
 | [N8151](N8151-twins-on-small-nodes-trail-for-good.md) | open | on small, busy nodes the twins may trail for minutes |
 | [N7951](N7951-a-twin-pauses-for-a-scout.md) | fixed | a twin paused for a copy that scouted, and neither worked off the backlog |
 | [N8152](N8152-pages-with-mixed-deadlines-are-read-in-every-pass.md) | partly fixed | pages with rows of many ages are read whole in every pass |
-| [N7952](N7952-a-withdrawal-without-evidence-for-a-newcomer.md) | open | a violation is withdrawn for a newcomer's late event, and nothing in the run fits |
+| [N7952](N7952-a-withdrawal-without-evidence-for-a-newcomer.md) | fixed | a violation is withdrawn for a newcomer's late event, and nothing in the run fits |
+| [N8550](N8550-racing-sums-near-a-limit-cost-their-square.md) | fixed | racing sums near a limit cost their square, and the rule was suspended |

@@ -7,7 +7,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
-import io.slicewatch.engine.PositionRange;
+import io.slicewatch.cluster.verdicts.VerdictMessage.ReadRange;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,10 +47,10 @@ final class VerdictReaders {
     }
   }
 
-  /** Only batches that may reach into this range are wanted. */
-  record Filter(PositionRange range, BatchPositions positions) {}
+  /** Leaves out the batches that are known to hold nothing that is wanted. */
+  record Filter(BatchPositions.Wanted wanted, BatchPositions positions) {}
 
-  private record Queued(Address caller, Read read, @Nullable Filter filter) {}
+  private record Queued(Address caller, Read read, boolean isSearch, @Nullable Filter filter) {}
 
   private final Context context;
   private final Log log;
@@ -81,13 +81,21 @@ final class VerdictReaders {
     this.stored = new StoredBatches(log, runs);
   }
 
-  void read(Address caller, Read read, @Nullable Filter filter) {
-    long offset = Math.max(read.cursor(), runs.firstKept());
+  void read(Address caller, Read read) {
+    read(caller, read, false, null);
+  }
+
+  void search(Address caller, ReadRange read, @Nullable Filter filter) {
+    read(caller, Read.inOrder(read.cursor(), read.maxBytes(), 0), true, filter);
+  }
+
+  private void read(Address caller, Read read, boolean isSearch, @Nullable Filter filter) {
+    long offset = Math.max(read.cursor(), isSearch ? runs.firstStored() : runs.firstKept());
     int maxBytes = Math.clamp(read.maxBytes(), 0, MAX_PAGE_BYTES);
     long readable = stored.pastHole(offset);
     if (filter != null && readable == offset) {
-      readable = filter.positions.skip(offset, filter.range);
-      maxBytes = filter.positions.bytesToRead(readable, filter.range, maxBytes);
+      readable = filter.positions.skip(offset, filter.wanted);
+      maxBytes = filter.positions.bytesToRead(readable, filter.wanted, maxBytes);
     }
     Reader reader = new Reader(caller, read.cursor(), offset, maxBytes, read.ahead(), filter);
     if (readable > offset) {
@@ -102,7 +110,7 @@ final class VerdictReaders {
     } else if (readingBytes <= maxReadingBytes) {
       readStored(reader);
     } else if (queued.size() < MAX_WAITING) {
-      queued.add(new Queued(caller, read, filter));
+      queued.add(new Queued(caller, read, isSearch, filter));
     }
   }
 
@@ -176,7 +184,7 @@ final class VerdictReaders {
   private void readQueued() {
     while (!queued.isEmpty() && readingBytes <= maxReadingBytes) {
       Queued next = queued.removeFirst();
-      read(next.caller(), next.read(), next.filter());
+      read(next.caller(), next.read(), next.isSearch(), next.filter());
     }
   }
 
@@ -187,7 +195,7 @@ final class VerdictReaders {
     Filter filter = reader.filter();
     if (filter != null && !batches.isEmpty()) {
       filter.positions.learn(reader.offset(), next, new TreeMap<>(batches));
-      batches.keySet().removeIf(offset -> !filter.positions.mayReach(offset, filter.range));
+      batches.keySet().removeIf(offset -> !filter.positions.mayReach(offset, filter.wanted));
     }
     long ahead = Math.max(next, Objects.requireNonNullElse(reader.ahead(), 0L));
     if (reader.ahead() != null && small.reachBackTo(ahead)) {

@@ -10,12 +10,14 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.services.StageLog;
+import io.slicewatch.cluster.verdicts.BatchPositions.Wanted;
 import io.slicewatch.cluster.verdicts.VerdictMessage.End;
 import io.slicewatch.cluster.verdicts.VerdictMessage.FindEnd;
 import io.slicewatch.cluster.verdicts.VerdictMessage.FindSince;
@@ -26,9 +28,11 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.Put;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Query;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.cluster.verdicts.VerdictMessage.ReadRange;
+import io.slicewatch.cluster.verdicts.VerdictMessage.ReadRules;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Refused;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Span;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Summary;
+import io.slicewatch.cluster.verdicts.VerdictReaders.Filter;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayDeque;
@@ -36,7 +40,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -205,14 +211,12 @@ public final class VerdictStore implements LogOwner {
   public void receive(Address from, Message message) {
     switch (message) {
       case Publish publish -> term().appender().publish(from, publish);
-      case Read read -> term().readers().read(from, read, null);
-      case ReadRange read ->
-          term()
-              .readers()
-              .read(from, Read.inOrder(read.cursor(), read.maxBytes(), 0), filterFor(read));
+      case Read read -> term().readers().read(from, read);
+      case ReadRange read -> search(from, read, _ -> true, Long.MIN_VALUE);
+      case ReadRules read -> search(from, read.range(), read.rules()::contains, read.sinceNs());
       case FindEnd _ -> replyAfter(BARRIER, from, this::bounds);
-      case FindSince find -> replyAfter(BARRIER, from, () -> span(find));
-      case PeekSince peek -> context.send(from, span(new FindSince(0, peek.timeNs())));
+      case FindSince find -> replyAfter(BARRIER, from, () -> span(find, searched()));
+      case PeekSince peek -> context.send(from, span(new FindSince(0, peek.timeNs()), runs.kept()));
       case Get get -> replyAfter(BARRIER, from, () -> values.get(get.key()));
       case Put put ->
           values
@@ -244,27 +248,35 @@ public final class VerdictStore implements LogOwner {
     return Objects.requireNonNull(term);
   }
 
-  /** Gives null if the reader may know of a rule's version that this node does not. */
-  private VerdictReaders.@Nullable Filter filterFor(ReadRange read) {
-    if (map.change(read.change()) == null) {
-      return null;
-    }
+  private void search(Address caller, ReadRange read, Predicate<String> rules, long sinceNs) {
+    PositionRange range = new PositionRange(read.firstPosition(), read.lastPosition());
+    Wanted wanted = new Wanted(range, rules, sinceNs);
+    // Otherwise the reader may know of a rule's version that this node does not.
+    boolean canFilter = map.change(read.change()) != null;
+    term().readers().search(caller, read, canFilter ? new Filter(wanted, positions()) : null);
+  }
+
+  private BatchPositions positions() {
     Program program = services.programs().latest(map);
     if (positions == null || !positions.isFor(program)) {
       positions = new BatchPositions(program);
     }
     positionsUsedNs = context.monotonicNs();
-    return new VerdictReaders.Filter(
-        new PositionRange(read.firstPosition(), read.lastPosition()), positions);
+    return positions;
   }
 
   private End bounds() {
     return new End(runs.firstKept(), appliedEnd);
   }
 
-  private Span span(FindSince find) {
+  /** A violation that has expired may still be an alert, so searches read all that is on disk. */
+  private Stream<VerdictRun> searched() {
+    return map.level() < Release.THIRD_LEVEL ? runs.kept() : runs.all().stream();
+  }
+
+  private Span span(FindSince find, Stream<VerdictRun> among) {
     long first =
-        runs.kept()
+        among
             .filter(run -> run.maxTimeNs() >= find.timeNs())
             .mapToLong(VerdictRun::firstOffset)
             .findFirst()

@@ -311,6 +311,40 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "state s { on a if c > 9 fail \"y\" on b fail \"x\" on asks if w == 1 fail \"z\" }",
+        "state s { on a if c > 0 on a if w == 1 fail \"y\" on b fail \"x\" }",
+        "state s { on b fail \"x\" } state never { on a if w + c == 1 fail \"y\" }"
+      })
+  void aSumThatNoLineCanComeToReadFreezesNothing(String states) {
+    emit(1000, 0, "x", "a", Long.MAX_VALUE);
+    emit(1200, 50, "x", "a", -5);
+    emit(1201, 50, "y", "a", 5);
+    emit(20_000, 0, "x", "b");
+
+    String windows = "window w = sum(a.n) in any 1s window c = count(a) in any 1s ";
+    assertThat(failures(rule(windows + states))).containsExactly("violation 20000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "round(w / q) > 100, violation",
+    "round(w / q) > 300, suspect",
+    "round(1000 / (w - 500)) < 2000, suspect",
+    "round(abs(w - 500) / 2) > 10, suspect"
+  })
+  void aRoundedQuotientOfWindowsIsKnownOverTheirRanges(String test, String kind) {
+    emit(100, 0, "x", "a", 400);
+    emit(1001, 50, "y", "b");
+    emit(1002, 50, "z", "a", 200);
+
+    String windows = "window w = sum(a.n) in any 1h window q = count(a) in any 1h ";
+    assertThat(failures(rule(windows + "state s { on b if " + test + " fail \"x\" }")))
+        .containsExactly(kind + " 1001");
+  }
+
+  @ParameterizedTest
   @CsvSource({"1000000, violation", "9000000000000000000, suspect"})
   void doubtAboutAMatchOutlastsTheTimersOnlyIfATotalMayOverflow(long amount, String kind) {
     emit(1000, 50, "x", "a", amount);

@@ -529,18 +529,44 @@ class PostLeasesTest extends LeaseScenario {
 
   /** The charge may be a retry, but is no evidence that any capture was held up. */
   @Test
-  @KnownBug("N951")
   void norForAPostOfAnotherTypeJustAfterItsSilence() {
+    missADeadlineInAShortSilence();
+    post(healthy, "charge", "other");
+    run(5000);
+
+    assertThat(standing()).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void butARetryThatComesThenWithdrawsWhatItAverts(boolean followsAnotherType) {
+    missADeadlineInAShortSilence();
+    if (followsAnotherType) {
+      post(healthy, "charge", "other");
+      run(400);
+    }
+    post(healthy, "capture", "a");
+
+    assertOnlyAPlantedViolationStands();
+  }
+
+  @Test
+  @KnownBug("N951")
+  void norForAPostOfAnotherKey() {
+    missADeadlineInAShortSilence();
+    post(healthy, "capture", "other");
+    run(5000);
+
+    assertThat(standing()).containsExactly("a");
+  }
+
+  private void missADeadlineInAShortSilence() {
     post(healthy, "hold", "a");
     run(4000);
     world.network().isolate(troubled);
     run(2000);
     world.network().healAll();
     assertThat(world.runUntil(() -> !standing().isEmpty(), Duration.ofSeconds(5))).isTrue();
-    post(healthy, "charge", "other");
-    run(5000);
-
-    assertThat(standing()).containsExactly("a");
   }
 
   /** A client may be waiting for it, so the failures since its last word are suspects at once. */

@@ -2,11 +2,14 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.verdicts.Retention;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.SimulatedSubscriber;
@@ -14,6 +17,7 @@ import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -74,6 +78,24 @@ class WithdrawalsTest {
   }
 
   @Test
+  void alsoOnceTheViolationHasExpired() {
+    reopenUnheard();
+    String ageNs = Long.toString(Duration.ofSeconds(12).toNanos());
+    Operator operator = new Operator(cluster);
+    operator.await(OperatorRequest.SetValue.of(Retention.AGE_KEY, ageNs));
+    run(60);
+    Address log = cluster.map().log(LogChain.VERDICTS).primary();
+    assertThat(operator.await(log, new VerdictMessage.Query(), Duration.ofSeconds(1)).orElseThrow())
+        .isInstanceOfSatisfying(
+            VerdictMessage.Summary.class, summary -> assertThat(summary.verdicts()).isZero());
+
+    world.network().healAll();
+    run(10);
+
+    assertOnlyWithdrawn(subscriber.violations().getLast());
+  }
+
+  @Test
   void aCopyIsSentOnlyTheViolationsOfItsOwnRange() {
     Application accounts = connect("close", "hold");
     Application newcomer = startCutOff("reopen");
@@ -105,6 +127,32 @@ class WithdrawalsTest {
         .hasSize(keys.size());
     assertThat(sentByCopy).hasSize(4);
     assertThat(sentByCopy.values()).allMatch(batches -> batches.size() < keys.size() * 3 / 4);
+  }
+
+  @Test
+  void norThoseOfOtherRulesOrFromBeforeTheLateEvent() {
+    Application bills = connect("bill", "remind");
+    bills.emit("bill", Map.of("bill", "b"));
+    reopenUnheard();
+    bills.emit("remind", Map.of("bill", "b"));
+    run(2);
+    Set<Verdict> sent = new HashSet<>();
+    world
+        .network()
+        .addObserver((_, to, message) -> {
+          if (to.kind() == Address.Kind.SHARD && message instanceof VerdictMessage.Page page) {
+            page.batches().forEach(batch -> sent.addAll(SimulatedSubscriber.decode(batch)));
+          }
+        });
+
+    world.network().healAll();
+    run(10);
+
+    List<Verdict> violations = subscriber.violations();
+    assertThat(violations).hasSize(4);
+    assertOnlyWithdrawn(violations.get(2));
+    assertThat(sent).doesNotContain(violations.getFirst(), violations.getLast());
+    assertThat(sent).contains(violations.get(2));
   }
 
   @Test
