@@ -20,6 +20,8 @@ Within two races of the limit every sum paid in full: 4,000 sums took 7.7M steps
 
 The looks that remain now use up the rule's turn, and do not count towards a suspension.
 
+**Wrong guess.** After failed looks, the next sixty-fourth of the race at first made none. That was itself a square where the limit lay a few sums ahead, as `CostOfRacesTest` showed. The pause now grows by one at each failure.
+
 **Test.** In `CostOfSumsTest`, 4,000 sums now take under 80,000 steps. Four of its five cases failed before. The fifth passed since its looks were not counted.
 The old and the new code gave the same verdicts on 1,500 random races of 40 to 540 sums, under ten kinds of guard.
 

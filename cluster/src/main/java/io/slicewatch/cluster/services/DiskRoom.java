@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.services;
 
+import io.slicewatch.engine.memory.TileFiles;
+
 /**
  * What one disk has left, and who may still write to it. Writers stop one after the other as it
  * fills, and those that free room stop last: a backlog, copies of a lost node's lanes, tiles,
@@ -23,8 +25,8 @@ public record DiskRoom(long freeBytes, long passingBytes, long grownBytes) {
   public static final long LEAST_VERDICT_BYTES = 32L << 20;
 
   private static final long BACKLOG_LEAVES_BYTES = 2L << 30;
-  private static final long TILES_LEAVE_BYTES = 512L << 20;
   private static final long EVENTS_LEAVE_BYTES = 256L << 20;
+  private static final long TILES_LEAVE_BYTES = EVENTS_LEAVE_BYTES + TileFiles.FOLDS_OVERDRAFT_BYTES;
   private static final long REPAIRS_LEAVE_BYTES = 128L << 20;
 
   /** Below this, new verdicts push out old ones even within their share. */

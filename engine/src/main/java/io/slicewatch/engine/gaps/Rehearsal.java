@@ -101,7 +101,7 @@ public final class Rehearsal {
         Ruling.on(outcome, true, _ -> false).message(),
         List.copyOf(evidence),
         "",
-        List.of());
+        List.of()).withSequence(occasion.sequence());
   }
 
   /**

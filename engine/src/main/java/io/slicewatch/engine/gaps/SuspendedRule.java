@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  */
 record SuspendedRule(Tracker tracker) {
   static boolean keepsHeldBack(RuleVersion rule) {
-    return rule.suspension() != null;
+    return rule.endsBySuspension();
   }
 
   void late(Occasion.Event event) {

@@ -1,5 +1,9 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.rules.ast.Dates;
+
+import io.slicewatch.engine.Evidence;
+
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
@@ -88,7 +92,7 @@ public final class Withdrawer {
     for (LateNews news : verdict.isViolation() ? earlier : List.<LateNews>of()) {
       if (verdict.decidedNs() <= news.stretch().atNs()
           && news.stretch().untilNs() >= rule.fromNs()
-          && (isPossible(AvertingSearch.of(rule, verdict, news, mayHaveFailedBefore))
+          && (couldHaveMoved(rule, verdict, news.own()) || isPossible(AvertingSearch.of(rule, verdict, news, mayHaveFailedBefore))
               || indirect.couldSpare(rule, news.stretch(), verdict.timeNs()))) {
         String why = Explanations.withdrawal(news.own());
         Verdict withdrawal = Verdicts.withdrawal(verdict, why, List.of());
@@ -98,6 +102,19 @@ public final class Withdrawer {
       }
     }
     return List.of();
+  }
+
+  /** Whether a gap puts in doubt the times of the very steps that led to a violation. */
+  private static boolean couldHaveMoved(RuleVersion rule, Verdict violation, GapNotice.Stretch news) {
+    Gap gap = news.gap();
+    if (gap.reason() != Gap.Reason.CLOCK) {
+      return false;
+    } else if (gap.source().equals(Gap.CLUSTER_TIME)) {
+      return Dates.isTimeReadBy(rule.written());
+    }
+    return violation.evidence().stream()
+        .anyMatch(step -> step instanceof Evidence.Event event && event.source().equals(gap.source())
+            && gap.types().contains(event.event()) && gap.fromNs() <= event.timeNs() && event.timeNs() <= news.untilNs());
   }
 
   /** Returns the news of events in a verdict's slice and no later than it, oldest first. */

@@ -8,6 +8,9 @@ import java.util.List;
  * java.io.UncheckedIOException}.
  */
 public interface TileFiles {
+  /** A fold frees room, so it may go so much further than {@link #hasRoom} lets a new tile. */
+  long FOLDS_OVERDRAFT_BYTES = 256L << 20;
+
   /** Asks for the bytes from a position on. What the file lacks is left as it is. */
   @SuppressWarnings("ArrayRecordComponent")
   record Read(long name, long position, byte[] into, int at, int length) {
@@ -21,7 +24,7 @@ public interface TileFiles {
   /** It is 0 if there is no such file. */
   long size(long name);
 
-  /** Whether so many more bytes would leave enough of the disk to logs and checkpoints. */
+  /** Whether so many more bytes, or fewer, would leave enough of the disk to logs and checkpoints. */
   boolean hasRoom(long bytes);
 
   /** Writes to a file, creating it if needed. Returns false if the disk is full. */

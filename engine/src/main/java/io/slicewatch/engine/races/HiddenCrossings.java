@@ -31,8 +31,10 @@ final class HiddenCrossings {
   /** By a sum's index and the values that it meets, until when the spans of the cleared sums may last. */
   private final Map<List<Object>, Long> clearNs = new HashMap<>();
 
-  /** After every look has failed, the next few sums make none. */
+  /** After every look has failed, the next sums make none: one more of them at each failure. */
   private int looksFrom;
+
+  private int failures;
 
   HiddenCrossings(ScenarioSteps steps, Margins margins) {
     this.steps = steps;
@@ -92,9 +94,10 @@ final class HiddenCrossings {
               .toList();
       boolean areFew = events.size() <= FEW_EVENTS;
       if (areAllFar(events, met) || (look == 1 && !areFew && shareOneLimit(events, met))) {
+        failures = 0;
         return untilNs;
       } else if (areFew || look == MOST_LOOKS) {
-        looksFrom = index + events.size() / FEW_EVENTS;
+        looksFrom = index + ++failures;
         return Long.MIN_VALUE;
       }
     }

@@ -26,15 +26,19 @@ final class HandOvers {
     this.rings = rings;
   }
 
-  /** Hands over the instances whose deadlines are at or before a time. */
-  void due(BitSet rules, long untilNs) {
+  /**
+   * Hands over the instances whose deadlines are at or before a time.
+   *
+   * @param rules loses those that have more than about {@code mostRows}, and must ask again
+   */
+  void due(BitSet rules, long untilNs, int mostRows) {
     for (int rule : rules.stream().filter(rings::holdsAny).toArray()) {
-      rings.handOverDue(rule, rings.cutNs(rule), untilNs, _ -> true, Integer.MAX_VALUE);
+      rules.set(rule, rings.handOverDue(rule, rings.cutNs(rule), untilNs, _ -> true, mostRows));
     }
   }
 
-  /** Hands over the instances that a block's events match. */
-  void matching(EventBlock block, BitSet rules) {
+  /** Does the same for the instances that a block's events match. The limit is for each parent. */
+  void matching(EventBlock block, BitSet rules, int mostRows) {
     if (rules.stream().noneMatch(rings::holdsAny)) {
       return;
     }
@@ -51,18 +55,19 @@ final class HandOvers {
           Binding binding = Binding.of(entrance.route(member), block, event);
           boolean isWide = entrance.isWhole() && (entrance.family.wide >>> member & 1) != 0;
           int own = isWide ? 1 << entrance.family.ownParameter() : binding.mask();
-          matching(entrance, members, binding.project(own).keys());
+          boolean isDone = matching(entrance, members, binding.project(own).keys(), mostRows);
+          for (long rest = isDone ? 0 : members; rest != 0; rest &= rest - 1) {
+            rules.clear(entrance.family.rule(Long.numberOfTrailingZeros(rest)).index());
+          }
         }
       }
     }
   }
 
-  private void matching(Entrance entrance, long members, byte[] keys) {
+  private boolean matching(Entrance entrance, long members, byte[] keys, int mostRows) {
     byte[] padded = Arrays.copyOf(keys, keys.length + Long.BYTES);
     if (!entrance.isWhole()) {
-      rings.handOverChildren(
-          entrance.family, members, entrance.mask, padded, 0, keys.length, Integer.MAX_VALUE);
-      return;
+      return rings.handOverChildren(entrance.family, members, entrance.mask, padded, 0, keys.length, mostRows);
     }
     long hash = 0;
     for (int at = 0; at < keys.length; at += Keys.length(keys, at)) {
@@ -73,6 +78,7 @@ final class HandOvers {
     if (place != RingStore.NONE) {
       rings.handOver(hash, place, members);
     }
+    return true;
   }
 
   /** Returns a sink that hands over what each block matches, and keeps the rings' cuts in step. */
@@ -90,7 +96,7 @@ final class HandOvers {
 
       @Override
       public void apply(EventBlock block, BitSet rules) {
-        matching(block, rules);
+        matching(block, rules, Integer.MAX_VALUE);
         sink.apply(block, rules);
       }
 

@@ -235,7 +235,7 @@ public final class Sieve implements PassFilter {
   public TraceSink bypass(TraceSink sink, BitSet rules, long untilNs) {
     busy.andNot(rules);
     // Whether a crowd puts a rule in doubt depends on the deadlines that it may race with.
-    handOvers.due(rules, Times.plus(untilNs, Protocol.MAX_ERROR_NS));
+    handOvers.due(rules, Times.plus(untilNs, Protocol.MAX_ERROR_NS), Integer.MAX_VALUE);
     return handOvers.before(sink);
   }
 

@@ -86,7 +86,7 @@ public final class TileArrivals implements AutoCloseable {
     gathered = null;
     if (rows.batch.count() > 0) {
       name = folder.newName();
-      TileWriter.Written written = TileWriter.writeUnsynced(folder.files, name, rows.batch);
+      TileWriter.Written written = TileWriter.writeUnsynced(folder.files, name, rows.batch, 0);
       if (written == null) {
         throw new IllegalArgumentException("this node's disk did not take it");
       }

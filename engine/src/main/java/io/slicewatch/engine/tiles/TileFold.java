@@ -1,5 +1,7 @@
 package io.slicewatch.engine.tiles;
 
+import io.slicewatch.engine.memory.TileFiles;
+
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -106,7 +108,7 @@ final class TileFold {
               }
             });
       }
-      return TileWriter.write(space.folder.files, name, batch);
+      return TileWriter.write(space.folder.files, name, batch, TileFiles.FOLDS_OVERDRAFT_BYTES);
     } finally {
       batch.recycle();
       Reference.reachabilityFence(inputs);

@@ -97,14 +97,14 @@ public final class TileSet implements AutoCloseable {
   /** Whether to start a tile now. Folds must keep up with small ones. */
   public boolean mayWrite() {
     long fullBytes = space.budget.bytesInATile();
-    return isDiskUsable()
+    return isDiskUsable(0)
         && (fold == null
             || tiles.stream().filter(tile -> TileFold.isSmall(tile, fullBytes)).count()
                 < MOST_SMALL_TILES);
   }
 
-  private boolean isDiskUsable() {
-    return callsToWait == 0 && files.hasRoom(2L * space.budget.bytesInATile());
+  private boolean isDiskUsable(long overdraftBytes) {
+    return callsToWait == 0 && files.hasRoom(2L * space.budget.bytesInATile() - overdraftBytes);
   }
 
   /** A batch that is being written. Its rows are still the caller's. */
@@ -113,7 +113,7 @@ public final class TileSet implements AutoCloseable {
     private final TileJob<TileWriter.Written> job;
 
     private Writing(TileBatch batch) {
-      job = new TileJob<>(() -> TileWriter.write(files, name, batch));
+      job = new TileJob<>(() -> TileWriter.write(files, name, batch, 0));
       files.inBackground(job);
     }
 
@@ -480,7 +480,7 @@ public final class TileSet implements AutoCloseable {
       scrub.finish();
       endScrub();
     }
-    if (fold == null && !tiles.isEmpty() && isDiskUsable()) {
+    if (fold == null && !tiles.isEmpty() && isDiskUsable(TileFiles.FOLDS_OVERDRAFT_BYTES)) {
       List<Tile> chosen = TileFold.choose(tiles, space.budget.bytesInATile(), this::awaitedOwners);
       fold = chosen.isEmpty() ? null : new TileFold(space, chosen);
     }

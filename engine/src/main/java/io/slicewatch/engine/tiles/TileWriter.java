@@ -57,9 +57,9 @@ final class TileWriter {
    * Writes a batch that is not empty, durably. Returns null if the disk had no room, or gave back
    * anything else.
    */
-  static @Nullable Written write(TileFiles files, long name, TileBatch batch) {
+  static @Nullable Written write(TileFiles files, long name, TileBatch batch, long overdraftBytes) {
     // Once it is synced the page cache may drop it, and reading it back would cost the disk.
-    Written written = writeUnsynced(files, name, batch);
+    Written written = writeUnsynced(files, name, batch, overdraftBytes);
     if (written != null && !files.sync(name)) {
       written.file.free();
       return null;
@@ -68,8 +68,8 @@ final class TileWriter {
   }
 
   /** Does the same, but for making it durable. */
-  static @Nullable Written writeUnsynced(TileFiles files, long name, TileBatch batch) {
-    return files.hasRoom(2L * batch.bytes()) ? new TileWriter(files, name, batch).write() : null;
+  static @Nullable Written writeUnsynced(TileFiles files, long name, TileBatch batch, long overdraftBytes) {
+    return files.hasRoom(2L * batch.bytes() - overdraftBytes) ? new TileWriter(files, name, batch).write() : null;
   }
 
   private @Nullable Written write() {

@@ -73,6 +73,25 @@ class WithdrawalTest extends Scenarios {
     assertThat(withdrawn(SETTLED)).isEmpty();
   }
 
+  /** No further event could have averted these, but the two holds may have been further apart. */
+  @ParameterizedTest
+  @CsvSource({"cluster time, CLOCK, 1", "app, CLOCK, 1", "other, CLOCK, 0", "app, SILENT, 0"})
+  void wrongTimesThatAreToldLateWithdrawWhatRestsOnThem(String source, Gap.Reason reason, int count) {
+    String rule =
+        """
+        event hold(account: key, hold: key, amount: int)
+        rule spaced per account {
+          state start { on hold -> recent }
+          state recent { on hold fail "too soon"  after 10s -> done }
+        }
+        """;
+    program = Program.of(RuleSet.compile(rule));
+    trace.hold(1, "a", "h1").hold(6, "a", "h2");
+    trace.notice(new Stretch(at(60), new Gap(GAP, source, List.of("hold"), at(5), reason), at(10)));
+
+    assertThat(withdrawn("spaced")).hasSize(count);
+  }
+
   @Test
   void aViolationThatAllowedForTheSilentSourceStands() {
     program = Program.of(RuleSet.compile(TOKENS));

@@ -17,6 +17,7 @@ public final class HeapTileFiles implements TileFiles {
   public final Map<Long, byte[]> contents = new TreeMap<>();
   public final List<String> warnings = new ArrayList<>();
   public boolean lacksRoom;
+  public long roomBytes = Long.MAX_VALUE;
   public boolean isFull;
   public boolean spoilsWrites;
   public boolean holdsJobs;
@@ -59,7 +60,7 @@ public final class HeapTileFiles implements TileFiles {
 
   @Override
   public boolean hasRoom(long bytes) {
-    return !lacksRoom;
+    return !lacksRoom && bytes <= roomBytes;
   }
 
   @Override

@@ -90,6 +90,20 @@ class TileSetTest {
   }
 
   @Test
+  void aDiskThatTakesNoNewTilesIsFreedOfTheRowsThatHaveLeft() {
+    write(3000, 0);
+    files.roomBytes = -1;
+    long before = space.fileBytes();
+    long[] hashes = model.keySet().stream().skip(100).mapToLong(hash -> hash).toArray();
+    set.want().withHashes(hashes, 0, hashes.length, 0).take(this::took);
+    set.tidy();
+    set.tidy();
+
+    assertThat(set.mayWrite()).isFalse();
+    assertThat(space.fileBytes()).isPositive().isLessThan(before / 4);
+  }
+
+  @Test
   void rowsThatStayAreWrittenOnceHoweverManyTilesThereAre() {
     long[] hashes = random.longs(1200 * 270).toArray();
     for (int from = 0; from < hashes.length; from += 270) {

@@ -204,6 +204,9 @@ final class Linker {
           if (version != null && removed.add(name)) {
             suspended.put(name, version.latest);
             version.suspension = reason;
+            versionsByName.getOrDefault(name, List.of()).stream()
+                .filter(running -> running.untilNs == Long.MAX_VALUE)
+                .forEach(running -> running.endsBySuspension = true);
           }
         });
   }

@@ -263,6 +263,11 @@ public final class RuleVersion {
     return history.suspension;
   }
 
+  /** Whether its rule's suspension stopped it. Only the newest text has the {@link #suspension}. */
+  public boolean endsBySuspension() {
+    return history.endsBySuspension;
+  }
+
   /** The time at which its rule was removed, if it was still running then. */
   public long removedNs() {
     return history.removedNs;

@@ -89,6 +89,9 @@ final class VersionHistory {
   /** Why its rule was suspended, if that is what removed it. */
   @Nullable String suspension;
 
+  /** True also of an old text that was still finishing its instances. */
+  boolean endsBySuspension;
+
   /** The time of the first change that a later release made, by which 0.1.0 had surely stopped. */
   long firstReleaseUntilNs = Long.MAX_VALUE;
 

@@ -184,7 +184,9 @@ final class TileDisk implements AutoCloseable {
     @Override
     public boolean write(long name, long position, byte[] bytes, int offset, int length) {
       String path = path(name);
-      if (!disk.space.take(path, length) || !reserve(name, position + length)) {
+      // A mend only overwrites, and must be made on a full disk too.
+      long addedBytes = position + length - disk.size(path);
+      if ((addedBytes > 0 && !disk.space.take(path, addedBytes)) || !reserve(name, position + length)) {
         return false;
       }
       try {

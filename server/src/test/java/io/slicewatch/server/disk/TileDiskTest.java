@@ -1,5 +1,9 @@
 package io.slicewatch.server.disk;
 
+import static org.assertj.core.api.Assertions.fail;
+
+import java.util.concurrent.atomic.AtomicLong;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.runtime.Disk;
@@ -26,6 +30,19 @@ class TileDiskTest {
         (what, cause) -> {
           throw new AssertionError(what, cause);
         });
+  }
+
+  @Test
+  void aTileOnAFullDiskCanBeMendedButNotGrow() throws IOException {
+    AtomicLong usableBytes = new AtomicLong(FreeSpace.CONTROLLERS_BYTES + 3000);
+    try (FileDisk disk = new FileDisk(root, (what, cause) -> fail(what, cause), 16, _ -> usableBytes.get())) {
+      TileFiles files = disk.viewFor(Runnable::run).tiles("tiles", _ -> true);
+      assertThat(files.write(7, 0, new byte[2000], 0, 2000)).isTrue();
+      usableBytes.set(0);
+
+      assertThat(files.write(7, 1000, new byte[1000], 0, 1000)).isTrue();
+      assertThat(files.write(7, 1001, new byte[1000], 0, 1000)).isFalse();
+    }
   }
 
   @Test

@@ -332,7 +332,7 @@ public final class FakeDisk {
 
     @Override
     public boolean write(long name, long position, byte[] bytes, int offset, int length) {
-      if (closed || view.freeBytes() < length) {
+      if (closed || view.freeBytes() < position + length - size(name)) {
         return false;
       }
       StoredFile file = files.computeIfAbsent(path(name), _ -> new StoredFile());

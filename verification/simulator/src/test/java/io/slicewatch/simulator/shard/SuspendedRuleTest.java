@@ -130,6 +130,15 @@ class SuspendedRuleTest {
   }
 
   @Test
+  void orWasChangedAndThenSuspended() {
+    missADeadlineInASilence(() -> {
+      apply(RULES.replace("followed by capture", "followed by open"));
+      rig.run(5);
+      suspend(false);
+    });
+  }
+
+  @Test
   void orHasALookUp() {
     assertThat(releasedWithALookUp(true)).containsExactly("x");
   }
