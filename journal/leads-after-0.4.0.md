@@ -10,7 +10,6 @@ Their finds have files in [bugs](bugs/README.md). **The fixes of endings, of the
 | `can-stop --wait` rightly said no for 100 s, as the twin lost ground. So its script could not finish | The same |
 | A Java process that started and died within an outage, with no agent, made a `clock` gap | Once |
 | Chains of edits and rollbacks had 19 violations that a checker did not expect. It does not model lengthened timers, which all five that were read had | Once |
-| A backtest with a hole counted 6,869 events of 4,996 | Once |
 | With `max_delay_ms`, a malformed line of a type that the token lacks gets 200, "now a gap", and makes none | Once |
 | A refused body with no line that could be an event reaches no lane, so its stated wait covers nothing | By reading |
 | A client's first event of a type, queued behind a long wait, is not covered | By reading |

@@ -38,4 +38,4 @@ A backtest reads one only where no other file has the next entry, and only if it
 
 **Cost.** One more small sync for each saved head. After a failover a node may read and write up to 128 entries again, in the background.
 
-**Left.** A copy that is lost with its disk is still not made again, so two lost disks can make a hole. Tail files are written only at level 3.
+**Left.** A copy that is lost with its disk is made again since [N8610](N8610-a-lost-copy-of-kept-events-is-never-made-again.md). Tail files are written only at level 3.

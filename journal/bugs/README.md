@@ -771,6 +771,10 @@ read only by its author.
 | [N8604](N8604-three-rules-get-fewer-pages.md) | fixed | with three or more rules in one notification, each got fewer than 10 alerts from PagerDuty |
 | [N8605](N8605-a-paused-courier-opens-pages-again.md) | fixed | a courier that had been paused opened resolved alerts in PagerDuty again, for good |
 | [N8606](N8606-a-node-with-no-leader-ends-anothers-trouble.md) | fixed | a node with no leader resolved the alert of a trouble that lasted |
+| [N8607](N8607-a-restart-finishes-a-live-log.md) | fixed | after a restart, the agent took a quiet log for finished though its writer had it open |
+| [N8608](N8608-a-log-that-is-appended-to-its-rotated-file.md) | fixed | a log that was appended to its rotated file counted twice |
+| [N8609](N8609-a-backtest-counts-events-twice.md) | fixed | a backtest with a hole counted events twice |
+| [N8610](N8610-a-lost-copy-of-kept-events-is-never-made-again.md) | fixed | a copy of kept events that was lost with its disk was never made again |
 | [N7700](N7700-retry-counts-part-of-a-record-twice.md) | fixed | an OpenTelemetry retry counted part of a record twice |
 | [N7701](N7701-live-spool-is-adopted.md) | fixed | a live Java emitter's spool was adopted once its lock was deleted |
 | [N7702](N7702-live-hosts-retires-too-much.md) | fixed | `sources retire --live-hosts` retired bridges, and sources of listed places |

@@ -1,7 +1,11 @@
 package io.slicewatch.cluster.kept;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.slicewatch.cluster.lane.LaneReplay;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Release;
@@ -16,18 +20,24 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
-/** Serves a node's {@link KeptFile}s, and deletes the oldest to keep within their age and room. */
+/**
+ * Serves a node's {@link KeptFile}s, and deletes the oldest to keep within their age and room. It copies those that a {@link KeptCensus} finds to be alone, and hands on all when its node is drained.
+ */
 public final class EventKeeper implements Actor {
   public static final int PAGE_BYTES = 1 << 20;
 
   private static final long SERVICE_ID = 118;
   private static final long SWEEP_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long ROUND_NS = TimeUnit.SECONDS.toNanos(30);
 
   private static final Comparator<KeptFile> BY_AGE =
       Comparator.comparingLong(KeptFile::startNs)
@@ -50,17 +60,36 @@ public final class EventKeeper implements Actor {
   /** It is shorter than {@link #PAGE_BYTES} only at the file's end, or if that has been deleted. */
   public record Page(byte[] bytes) implements Message {}
 
-  /** From a draining node: a page of its file, to keep. Answered with {@link Inherited}. */
+  /** A page of another node's file, to keep. Answered with {@link Inherited}. */
   public record Inherit(KeptFile file, long position, byte[] bytes) implements Message {}
 
   /** How much of that file is synced here. The greatest long if it is too old to be kept. */
   public record Inherited(KeptFile file, long bytes) implements Message {}
 
+  /** A file has the entries from its first up to, and not including, an offset. */
+  public record Extent(KeptFile file, long endOffset, boolean isTail) {}
+
+  /** To the node of a lane's primary: all that the sender has of that lane. */
+  public record Extents(int lane, List<Extent> extents) implements Message {}
+
+  /** To the node that has these files: each needs another copy. */
+  public record Duplicate(List<KeptFile> files) implements Message {}
+
   private final Context context;
   private final NodeServices services;
   private final Keeping keeping;
   private final KeptHandover handover;
+  private final KeptHandover repair;
   private final TailKeeper tails;
+  private final KeptExtents extents;
+
+  /** Of the lanes whose primary is here. */
+  private final Map<Integer, KeptCensus> censusByLane = new TreeMap<>();
+
+  /** The files that need another copy, oldest first, and in which turn each came. */
+  private final SequencedMap<KeptFile, Integer> alone = new LinkedHashMap<>();
+
+  private int turns;
   private final Map<KeptFile, Long> bytesByFile = new HashMap<>();
 
   /** The files that may have grown since they were measured. */
@@ -80,7 +109,9 @@ public final class EventKeeper implements Actor {
     this.services = services;
     this.keeping = keeping;
     this.handover = new KeptHandover(context);
+    this.repair = new KeptHandover(context);
     this.tails = new TailKeeper(context, keeping);
+    this.extents = new KeptExtents(context);
     this.map = map;
   }
 
@@ -106,6 +137,35 @@ public final class EventKeeper implements Actor {
           syncLeftFiles();
           handOn();
         });
+    context.every(ROUND_NS, this::compareCopies);
+  }
+
+  private void compareCopies() {
+    if (map.level() < Release.FOURTH_LEVEL) {
+      return;
+    }
+    censusByLane.keySet().removeIf(lane -> primaryOf(lane) != context.self().node());
+    // What is partly too old may rightly have been deleted elsewhere.
+    long oldestNs = services.clock().confirmedNs() - keeping.retention().ageNs();
+    censusByLane.values().stream()
+        .flatMap(census -> census.endRound().stream())
+        .filter(file -> file.startNs() >= oldestNs)
+        .collect(groupingBy(KeptFile::node, TreeMap::new, toList()))
+        .forEach((node, files) -> context.send(address(node), new Duplicate(files)));
+    extents.measure(bytesByFile, this::report);
+  }
+
+  private void report(List<Extent> all) {
+    all.stream()
+        .sorted(Comparator.comparing(Extent::file, BY_AGE))
+        .filter(extent -> primaryOf(extent.file.lane()) != LogChain.NOBODY)
+        .collect(groupingBy(extent -> extent.file.lane(), TreeMap::new, toList()))
+        .forEach((lane, some) -> context.send(address(primaryOf(lane)), new Extents(lane, some)));
+  }
+
+  private int primaryOf(int lane) {
+    LogChain chain = map.findLog(lane);
+    return chain == null ? LogChain.NOBODY : chain.primary().node();
   }
 
   @Override
@@ -142,7 +202,17 @@ public final class EventKeeper implements Actor {
         if (isLeaving() && handover.take(from.node(), answer, sizeOf(answer.file))) {
           delete(answer.file);
           handOn();
+        } else if (alone.containsKey(answer.file)
+            && repair.take(from.node(), answer, sizeOf(answer.file))) {
+          alone.remove(answer.file);
+          handOn();
         }
+      }
+      case Extents told ->
+          censusByLane.computeIfAbsent(told.lane, _ -> new KeptCensus()).take(from.node(), told.extents);
+      case Duplicate wanted -> {
+        turns++;
+        wanted.files.forEach(file -> alone.putIfAbsent(file, turns));
       }
       case MapUpdate update -> map = update.map();
       default -> {}
@@ -172,8 +242,14 @@ public final class EventKeeper implements Actor {
   }
 
   private void handOn() {
+    alone.keySet().removeIf(file -> isLeaving() || !bytesByFile.containsKey(file));
     if (isLeaving()) {
-      bytesByFile.keySet().stream().max(BY_AGE).ifPresent(file -> handover.send(file, map));
+      bytesByFile.keySet().stream()
+          .max(BY_AGE)
+          .ifPresent(file -> handover.send(file, KeptHandover.heirsOf(file, map)));
+    } else if (!alone.isEmpty()) {
+      Map.Entry<KeptFile, Integer> next = alone.firstEntry();
+      repair.send(next.getKey(), KeptHandover.partnerOf(next.getKey(), next.getValue(), map));
     }
   }
 
@@ -188,6 +264,7 @@ public final class EventKeeper implements Actor {
     if (size > 0) {
       open.write(page.position, page.bytes, 0, page.bytes.length);
     }
+    growing.add(page.file.copyOn(context.self().node()));
     open.sync(() -> context.send(from, new Inherited(page.file, size)));
     open.close();
   }
@@ -229,7 +306,7 @@ public final class EventKeeper implements Actor {
     return services.diskBudget().room(context.disk().freeBytes()).freeBytes();
   }
 
-  /** Of each lane's files, only the one that appeared last and the youngest can grow. */
+  /** Of each lane's files, the one that appeared last and the youngest grow unannounced. */
   private void measure(List<KeptFile> files) {
     bytesByFile.keySet().retainAll(new HashSet<>(files));
     Map<Integer, KeptFile> youngest = new HashMap<>();

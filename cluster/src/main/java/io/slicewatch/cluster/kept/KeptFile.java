@@ -44,6 +44,11 @@ public record KeptFile(int node, int lane, long firstOffset, long startNs, int t
         .toList();
   }
 
+  /** Its copy on another node. */
+  KeptFile copyOn(int other) {
+    return new KeptFile(other, lane, firstOffset, startNs, tag);
+  }
+
   String path() {
     return FOLDER + "/" + lane + "-" + firstOffset + "-" + startNs + "-" + tag;
   }

@@ -14,11 +14,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a draining node's kept files to two nodes that stay, and then deletes them.
- *
- * <p>A file's name does not say where it ends, so nobody knows which other node has the same
- * entries. Two heirs leave two copies whoever else is drained. Each answers with how much it has,
- * so either side may restart, and any message may be lost.
+ * Copies one of a node's kept files at a time to other nodes, its heirs. Each answers with how much
+ * it has, so either side may restart, and any message may be lost.
  */
 final class KeptHandover {
   private final Context context;
@@ -34,8 +31,7 @@ final class KeptHandover {
   }
 
   /** Goes on with a file, and sends again what has had no answer since the last call. */
-  void send(KeptFile next, ClusterMap map) {
-    List<Integer> heirs = heirsOf(next, map);
+  void send(KeptFile next, List<Integer> heirs) {
     if (!next.equals(file) || !bytesByHeir.keySet().equals(Set.copyOf(heirs))) {
       file = next;
       bytesByHeir.clear();
@@ -48,7 +44,7 @@ final class KeptHandover {
     hasProgressed = false;
   }
 
-  /** Takes an heir's answer, and returns whether both now have all of its file. */
+  /** Takes an heir's answer, and returns whether all now have all of its file. */
   boolean take(int heir, EventKeeper.Inherited answer, long fileBytes) {
     Long before = answer.file().equals(file) ? bytesByHeir.replace(heir, answer.bytes()) : null;
     if (before == null) {
@@ -58,7 +54,10 @@ final class KeptHandover {
       hasProgressed = true;
       sendPage(answer.file(), heir, answer.bytes());
     }
-    return Collections.min(bytesByHeir.values()) >= fileBytes;
+    boolean isDone = Collections.min(bytesByHeir.values()) >= fileBytes;
+    // If it is sent again, an heir may have lost it.
+    file = isDone ? null : file;
+    return isDone;
   }
 
   private void sendPage(KeptFile of, int heir, long position) {
@@ -71,11 +70,25 @@ final class KeptHandover {
     open.close();
   }
 
-  /** The file's tag spreads the files evenly. */
-  private static List<Integer> heirsOf(KeptFile file, ClusterMap map) {
+  /** For a draining node's file. Two leave two copies whoever else is drained. */
+  static List<Integer> heirsOf(KeptFile file, ClusterMap map) {
+    return new LogPlacement(map.members()).pairAmong(inTurn(file.tag(), map)).orElse(List.of());
+  }
+
+  /** For a second copy of a file, if some node can pair with its own. Each turn tries another. */
+  static List<Integer> partnerOf(KeptFile file, int turn, ClusterMap map) {
+    LogPlacement placement = new LogPlacement(map.members());
+    return inTurn(file.tag() + turn, map).stream()
+        .filter(node -> placement.pairAmong(List.of(file.node(), node)).isPresent())
+        .limit(1)
+        .toList();
+  }
+
+  /** Files' tags spread them evenly. */
+  private static List<Integer> inTurn(int turn, ClusterMap map) {
     List<Integer> nodes =
         new ArrayList<>(map.members().stream().filter(Member::available).map(Member::id).toList());
-    Collections.rotate(nodes, file.tag());
-    return new LogPlacement(map.members()).pairAmong(nodes).orElse(List.of());
+    Collections.rotate(nodes, turn);
+    return nodes;
   }
 }

@@ -5,6 +5,7 @@ import io.slicewatch.cluster.entries.LaneRecords;
 import io.slicewatch.cluster.feed.RangeRouter;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.order.EventTally;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Spill;
 import io.slicewatch.engine.order.TraceSink;
@@ -108,7 +109,7 @@ public final class Playback {
     }
   }
 
-  /** How many events the first audience's rules have been sent. For any thread. */
+  /** How many events of the first audience's rules lie in the time played so far. For any thread. */
   public long events() {
     return events.get();
   }
@@ -128,13 +129,16 @@ public final class Playback {
     // A lane places late drops by the frontiers of the rules in force, which may not be these. So
     // no rule passes the slowest type while there is more to read.
     boolean hasMore = true;
+    EventTally tally = new EventTally(fromNs, untilNs);
     while (hasMore && frontier().commonNs() <= catalog.nowNs()) {
-      hasMore = readSlowestLane(inputs, leastCutNs(inputs) < untilNs);
+      hasMore = readSlowestLane(inputs, tally);
+      events.addAndGet(tally.take(frontier().commonNs(), false));
       long leastNs = frontier().leastNs();
       inputs.forEach(input -> input.advance(_ -> leastNs));
       reachedNs = leastNs;
     }
     LaneFrontier last = frontier();
+    events.addAndGet(tally.take(last.commonNs(), true));
     for (Input input : inputs) {
       input.advance(rule -> last.ofAll(input.program.rule(rule).eventNames()));
       input.inbox.clear();
@@ -159,7 +163,7 @@ public final class Playback {
   }
 
   /** Returns false if that lane's next entry is not kept. */
-  private boolean readSlowestLane(List<Input> inputs, boolean counts) {
+  private boolean readSlowestLane(List<Input> inputs, EventTally tally) {
     KeptLane lane =
         Collections.min(
             lanes, Comparator.comparingLong(each -> each.state().frontier().commonNs()));
@@ -174,8 +178,12 @@ public final class Playback {
     } while (entryBytes > 0 && bytes < BATCH_BYTES);
     for (Input input : inputs) {
       byte[] batch = input.routers.get(index).take();
-      int count = batch == null ? 0 : input.inbox.add(index, 0, batch);
-      events.addAndGet(counts && input.equals(inputs.getFirst()) ? count : 0);
+      if (batch != null) {
+        input.inbox.add(index, 0, batch);
+        if (input.equals(inputs.getFirst())) {
+          tally.add(batch);
+        }
+      }
     }
     if (bytes == 0) {
       lane.passHole();

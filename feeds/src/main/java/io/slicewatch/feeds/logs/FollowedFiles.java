@@ -233,6 +233,9 @@ final class FollowedFiles {
     if (tail != null && repeats.passKin(file, now, promisedNs)) {
       return Turn.HAS_MORE;
     }
+    if (now.isRotated && tail != null) {
+      repeats.noteAppended(file, read);
+    }
     leftBytes -= after.offset - file.offset;
     HashedBytes last = read.lastEvent();
     after.last = last != null ? last : file.last;

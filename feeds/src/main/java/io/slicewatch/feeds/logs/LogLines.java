@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,6 +212,15 @@ final class LogLines {
   @Nullable HashedBytes lastEvent() {
     List<Line> events = placedEvents();
     return events.isEmpty() ? null : spanOf(events.getLast());
+  }
+
+  /** Whether an event other than its file's first has the bytes of one of these, at any place. */
+  boolean hasAnyAfterFirst(List<HashedBytes> events, @Nullable HashedBytes first) {
+    Set<Long> hashes = events.stream().map(HashedBytes::hash).collect(Collectors.toSet());
+    return !hashes.isEmpty()
+        && placedEvents().stream()
+            .map(this::spanOf)
+            .anyMatch(span -> hashes.contains(span.hash()) && !span.equals(first));
   }
 
   private HashedBytes spanOf(Line line) {

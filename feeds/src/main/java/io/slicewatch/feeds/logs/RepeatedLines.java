@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -137,14 +138,34 @@ final class RepeatedLines {
       } else if (!fresh.isRelatedTo(other)) {
         return false;
       }
-      if (!requireNonNull(fresh.watched).isRotated || other.id.isYoungerThan(fresh.id)) {
-        return hasJustBefore(watched, watched.open().size(), event);
+      if (looksCopiedFrom(fresh, other)) {
+        // If it is no copy, its lines are new ones.
+        return isOld || mayHaveSince(watched, sinceNs, event) || !watched.has(other.proof());
       }
-      // It has the name and the age of a copy. If it is none, its lines are new ones.
-      return isOld || mayHaveSince(watched, sinceNs, event) || !watched.has(other.proof());
+      return looksCopiedFrom(other, fresh)
+          ? mayHaveSince(watched, sinceNs, event)
+          : hasJustBefore(watched, watched.open().size(), event);
     } catch (IOException unreadable) {
       // When it can be read, it is compared in its turn.
       return false;
+    }
+  }
+
+  /** A file that was renamed is older than the log that follows it. */
+  private static boolean looksCopiedFrom(LogFile file, LogFile log) {
+    return requireNonNull(file.watched).isRotated && !log.id.isYoungerThan(file.id);
+  }
+
+  /** Notes if these lines of a rotated file show that a related one was appended to it. */
+  void noteAppended(LogFile file, LogLines read) {
+    List<HashedBytes> starts =
+        all()
+            .filter(file::isRelatedTo)
+            .map(other -> other.first)
+            .filter(Objects::nonNull)
+            .toList();
+    if (read.hasAnyAfterFirst(starts, file.first)) {
+      doubt(file, Trait.DERIVED);
     }
   }
 

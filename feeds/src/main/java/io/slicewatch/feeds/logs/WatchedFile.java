@@ -63,6 +63,9 @@ final class WatchedFile implements AutoCloseable {
   /** When it was last written, or left its writer's name, on the monotonic clock. */
   long changedNanos;
 
+  /** Whether it has been opened once, without which nothing is known of its writers. */
+  private boolean wasTried;
+
   private Set<Integer> linkOwners;
   private Path path;
   private String place;
@@ -149,6 +152,21 @@ final class WatchedFile implements AutoCloseable {
       return pin != null && channel != null && pin.writers() == Writers.SOME;
     } catch (IOException cannotAsk) {
       return true;
+    }
+  }
+
+  /** Holds it unless it has ended. */
+  void hold(long nowNanos) throws IOException {
+    boolean isTrial = !wasTried && !isHeld();
+    wasTried = true;
+    try {
+      if (isTrial || !hasEnded(nowNanos)) {
+        open();
+      }
+    } finally {
+      if (isTrial && hasEnded(nowNanos)) {
+        close();
+      }
     }
   }
 

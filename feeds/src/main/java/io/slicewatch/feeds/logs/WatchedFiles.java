@@ -196,9 +196,7 @@ final class WatchedFiles implements AutoCloseable {
     Map<String, Long> sizes = new HashMap<>();
     for (WatchedFile file : List.copyOf(files.values())) {
       try {
-        if (!file.hasEnded(nowNanos)) {
-          file.open();
-        }
+        file.hold(nowNanos);
       } catch (WatchedFile.Forbidden link) {
         String why = file.path() + " is not read, since the user whose link leads to it may not";
         forbidden.warn(why);

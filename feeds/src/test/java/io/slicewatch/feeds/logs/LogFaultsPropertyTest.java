@@ -285,6 +285,10 @@ class LogFaultsPropertyTest {
           shell("cp %1$s %1$s-2027%2$d".formatted(log, ++names));
           write(log);
           shell(": > " + log);
+        } else if (wasRead) {
+          shell("cat %1$s >> %1$s-2026".formatted(log));
+          step();
+          shell(": > " + log);
         }
       }
     }

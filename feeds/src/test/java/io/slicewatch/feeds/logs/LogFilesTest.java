@@ -485,6 +485,48 @@ class LogFilesTest {
   }
 
   @Test
+  void norIsOneThatWasIdleBeforeTheAgentStarted() throws IOException {
+    Path older = rig.logs.resolve("job-2027-01-09.log");
+    rig.write("job-2027-01-09.log", rig.event(1));
+    rig.shell("touch -d '10 minutes ago' job-2027-01-09.log");
+    try (OutputStream writer = Files.newOutputStream(older, APPEND)) {
+      rig.write("job-2027-01-10.log", rig.event(2));
+      rig.run();
+      rig.close();
+      rig.run();
+      writer.write(rig.event(3).getBytes(UTF_8));
+    }
+    rig.shell("gzip job-2027-01-09.log");
+    rig.run();
+
+    assertThat(rig.keys()).containsExactly("3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aLogThatIsAppendedToItsRotatedFileCountsOnce(boolean isReadFirst, boolean isSeenBetween)
+      throws IOException {
+    rig.write("app.log", "");
+    rig.run();
+    String padding = "x".repeat(10_000);
+    for (int round = 0, key = 0; round < 3; round++) {
+      rig.pass(Duration.ofSeconds(5));
+      rig.run();
+      for (int line = 0; line < 200; line++) {
+        rig.write("app.log", rig.event(key++ + padding));
+      }
+      while (isReadFirst && rig.step()) {}
+      rig.shell("cat app.log >> app.log.2027-01-15");
+      while (isSeenBetween && rig.step()) {}
+      rig.shell(": > app.log");
+      rig.run();
+    }
+
+    List<String> keys = rig.keys().stream().map(key -> key.replace(padding, "")).toList();
+    assertThat(keys).doesNotHaveDuplicates().contains("0", "200", "400");
+  }
+
+  @Test
   void aNumberedLogThatStartsBesideABusyOneLosesNoLine() throws IOException {
     rig.write("app.log", "");
     rig.run();

@@ -27,6 +27,7 @@ import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,9 @@ class KeptEventsTest extends ClusterScenario {
   private final List<Verdict> found = new ArrayList<>();
   private final Application shop;
   private int bills;
+  private int away = -1;
+  private long eventsPlayed;
+  private final List<Long> emittedNs = new ArrayList<>();
   private String tried = RULES;
   private long untilNs = Long.MAX_VALUE;
   private Map<String, Long> addedNs = Map.of();
@@ -166,6 +170,38 @@ class KeptEventsTest extends ClusterScenario {
     assertWholeWithoutAnyOneNode();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatIsLostWithItsDiskIsMadeAgain(boolean comesBack) {
+    keepFor(Duration.ofHours(1));
+    trade(100);
+    Host lost = world.host(cluster.map().lanes().getFirst().primary().node());
+    lost.losePower();
+    trade(100);
+    if (comesBack) {
+      Map<String, byte[]> files = new HashMap<>(lost.disk().image().files());
+      files.keySet().removeIf(KeptEventsTest::isKept);
+      lost.disk().restore(new FakeDisk.Image(files));
+      cluster.boot(lost);
+    } else {
+      away = lost.id();
+    }
+    run(7 * 60_000);
+
+    assertWholeWithoutAnyOneNode();
+  }
+
+  @Test
+  void noneIsMadeWhileBothAreThere() {
+    // One node may have heard an entry later than the other that events are to be kept.
+    List<String> first = keptPaths();
+    keepFor(Duration.ofHours(1));
+    trade(100);
+    run(15 * 60_000);
+
+    assertThat(keptPaths()).filteredOn(path -> !first.contains(path)).doesNotHaveDuplicates();
+  }
+
   @Test
   void aNodeThatIsSlowToStartDeletesNothing() {
     trade(30);
@@ -192,9 +228,9 @@ class KeptEventsTest extends ClusterScenario {
   }
 
   private void assertWholeWithoutAnyOneNode() {
-    for (Member away : cluster.map().members()) {
+    for (Member other : cluster.map().members()) {
       found.clear();
-      assertThat(backtest(0, away.id())).as("without node %d", away.id()).hasSize(1);
+      assertThat(backtest(0, other.id())).as("without node %d", other.id()).hasSize(1);
       assertThat(violated(found)).hasSize(bills / 10).isEqualTo(violated(subscriber.verdicts()));
     }
   }
@@ -238,7 +274,13 @@ class KeptEventsTest extends ClusterScenario {
       middle.forEach(path -> host.disk().flipBit(path::equals));
     }
 
-    assertThat(backtest(0)).hasSizeGreaterThan(1);
+    List<Playback.Stretch> played = backtest(0);
+    assertThat(played).hasSizeGreaterThan(1);
+    assertThat(emittedNs)
+        .filteredOn(
+            timeNs ->
+                played.stream().anyMatch(each -> each.fromNs() <= timeNs && timeNs <= each.untilNs()))
+        .hasSize((int) eventsPlayed);
     List<String> stored = violated(subscriber.verdicts());
     assertThat(violated(found))
         .isSubsetOf(stored)
@@ -356,9 +398,11 @@ class KeptEventsTest extends ClusterScenario {
   private void trade(int count) {
     for (int i = 0; i < count; i++, bills++) {
       shop.emit("bill", Map.of("bill", "b" + bills, "note", "due"));
+      emittedNs.add(shop.clusterTimeNs());
       run(100);
       if (bills % 10 != 0) {
         shop.emit("pay", Map.of("bill", "b" + bills));
+        emittedNs.add(shop.clusterTimeNs());
       }
     }
   }
@@ -371,7 +415,7 @@ class KeptEventsTest extends ClusterScenario {
     List<KeptFile> files = new ArrayList<>();
     long nowNs = world.trueTimeNs();
     cluster.map().members().stream()
-        .filter(node -> node.id() != withoutNode)
+        .filter(node -> node.id() != withoutNode && node.id() != away)
         .forEach(node ->
             files.addAll(((EventKeeper.Holdings) ask(node.id(), new EventKeeper.Query())).files()));
     List<Integer> lanes = cluster.map().lanes().stream().map(LogChain::id).toList();
@@ -379,12 +423,15 @@ class KeptEventsTest extends ClusterScenario {
     KeptCatalog catalog = new KeptCatalog(nowNs, lanes, files, 0, List.of(), Map.of(), declared, 0);
     Playback.Pages pages =
         (file, at) -> ((EventKeeper.Page) ask(file.node(), new EventKeeper.Read(file, at))).bytes();
-    return new Playback(catalog, pages, null)
-        .play(
+    Playback playback = new Playback(catalog, pages, null);
+    List<Playback.Stretch> played =
+        playback.play(
             sinceNs,
             Math.min(untilNs, nowNs),
             _ -> false,
             List.of(new Backtest(RuleSet.compile(tried), found::add)));
+    eventsPlayed = playback.events();
+    return played;
   }
 
   private Message ask(int node, Message question) {

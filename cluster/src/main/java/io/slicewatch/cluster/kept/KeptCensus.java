@@ -1,0 +1,77 @@
+package io.slicewatch.cluster.kept;
+
+import io.slicewatch.cluster.kept.EventKeeper.Extent;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Finds the files of one lane that have an entry which no other node keeps. The lane's primary has
+ * one, and each node tells it in every round what it has of the lane.
+ *
+ * <p>An entry counts as alone only after it has seemed so for several rounds running. That passes
+ * over a node that restarts, a copy that trails, a lost report and a new primary alike.
+ */
+final class KeptCensus {
+  private static final int ROUNDS_ALONE = 10;
+  private static final int ROUNDS_OF_A_REPORT = 3;
+
+  private record Report(List<Extent> extents, int round) {}
+
+  /** A file's first entry that no other node has, and the round since which that is so. */
+  private record Alone(long offset, int sinceRound) {}
+
+  private final Map<Integer, Report> reportsByNode = new TreeMap<>();
+  private Map<KeptFile, Alone> alone = Map.of();
+  private int round;
+
+  void take(int node, List<Extent> extents) {
+    reportsByNode.put(node, new Report(extents, round));
+  }
+
+  /** Ends a round, and gives the files that need another copy. Each comes again if it gets none. */
+  List<KeptFile> endRound() {
+    round++;
+    reportsByNode.values().removeIf(report -> round - report.round > ROUNDS_OF_A_REPORT);
+    List<Extent> all =
+        reportsByNode.values().stream()
+            .flatMap(report -> report.extents.stream())
+            .sorted(Comparator.comparingLong(extent -> extent.file().firstOffset()))
+            .toList();
+    Map<KeptFile, Alone> stillAlone = new HashMap<>();
+    List<KeptFile> due = new ArrayList<>();
+    for (Extent extent : all) {
+      long offset = firstAlone(extent, all);
+      if (offset < extent.endOffset()) {
+        Alone before = alone.get(extent.file());
+        Alone now = before != null && before.offset == offset ? before : new Alone(offset, round);
+        if (round - now.sinceRound < ROUNDS_ALONE) {
+          stillAlone.put(extent.file(), now);
+        } else {
+          due.add(extent.file());
+        }
+      }
+    }
+    alone = stillAlone;
+    return due;
+  }
+
+  /** A tail file may end with entries that were never committed, so it stands in only for itself. */
+  private static long firstAlone(Extent extent, List<Extent> byFirstOffset) {
+    KeptFile file = extent.file();
+    long offset = file.firstOffset();
+    for (Extent other : byFirstOffset) {
+      if (other.file().firstOffset() > offset) {
+        break;
+      } else if (other.endOffset() > offset
+          && other.file().node() != file.node()
+          && (!other.isTail() || other.file().path().equals(file.path()))) {
+        offset = other.endOffset();
+      }
+    }
+    return offset;
+  }
+}
