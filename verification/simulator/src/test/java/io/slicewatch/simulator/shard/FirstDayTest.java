@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
 import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.Posted;
 import io.slicewatch.simulator.cluster.Shape;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rule whose events the cluster has never accepted, beside applications that ran before it. */
 class FirstDayTest {
@@ -72,6 +77,28 @@ class FirstDayTest {
     }
   }
 
+  /** Whatever the cluster before it had accepted, the applications have yet to reach this one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesInAClusterThatWasRestoredFromABackup(boolean noPast) {
+    try (ShardRig rig = new ShardRig("event other(id: key)")) {
+      rig.operator.await(OperatorRequest.SetValue.of(Settings.NO_PAST, noPast ? "" : null));
+      rig.operator.await(OperatorRequest.SetValue.of(Settings.RESTORED_FROM, "a backup"));
+      rig.run(1);
+      apply(rig, false, false);
+      rig.run(40);
+      var shop = rig.source("shop", List.of(RuleSet.compile(EVENTS).event("refunded")));
+      rig.run(1);
+      shop.emit("refunded", Map.of("order", "early"));
+      rig.run(25);
+      shop.emit("refunded", Map.of("order", "late"));
+      rig.run(3);
+
+      assertThat(rig.violated("paid", "order")).containsExactly("late");
+      assertThat(suspects(rig)).containsExactly("early");
+    }
+  }
+
   @Test
   void itEndsAtTheEarliestEventThoughALaterOneReachesTheLaneFirst() {
     Shape oneLane = new Shape(3, 3, 1, 2, 1L << 30, Duration.ofSeconds(30));
@@ -92,6 +119,43 @@ class FirstDayTest {
       assertThat(rig.violated("paid", "order")).isEmpty();
       assertThat(suspects(rig)).containsExactlyInAnyOrder("earlier", "later");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aRefusedTrialPostIsNoFirstEvent(boolean precedesTheRule, boolean hasKeys) {
+    try (ShardRig rig = cluster(false)) {
+      if (precedesTheRule) {
+        refuseACharge(rig, hasKeys);
+      }
+      apply(rig, false, false);
+      rig.run(2);
+      if (!precedesTheRule) {
+        refuseACharge(rig, hasKeys);
+      }
+      rig.run(40);
+      var shop = rig.source("shop", "refunded");
+      rig.run(1);
+      shop.emit("refunded", Map.of("order", "early"));
+      rig.run(25);
+      shop.emit("refunded", Map.of("order", "late"));
+      rig.run(3);
+
+      assertThat(rig.violated("paid", "order")).containsExactly("late");
+      assertThat(suspects(rig)).contains("early");
+    }
+  }
+
+  private static void refuseACharge(ShardRig rig, boolean hasKeys) {
+    Posted lines = new Posted(RuleSet.compile(EVENTS));
+    Post post =
+        (hasKeys ? lines.event("trial", "charged", "x") : lines.keyless("trial", "charged"))
+            .unnumbered();
+    long nowNs = rig.world.host(0).monotonicNs();
+    PostDesk.Submit refused = new PostDesk.Submit(post, true, false, nowNs, nowNs);
+    assertThat(rig.operator.await(PostDesk.address(0), refused, Duration.ofSeconds(5)))
+        .containsInstanceOf(Post.Noted.class);
+    rig.run(3);
   }
 
   @Test
