@@ -18,18 +18,6 @@ A seventh model only read the changes from 32fab7040 to 3ad403aa. Its first lead
 
 It is [fixed](bugs/N8500-a-gap-counts-as-the-first-event.md).
 
-## 4. Within one instant, endings and the trace order chained records differently (N7600 with N7705)
-
-**Steps.** A rule fails on `fault` and resolves on `ok`. A Kafka log has no sources, an error bound above 0, and records of several events. After some such records, send two of one millisecond for one key: first `fault`, then `ok`.
-The violation may stay open. With `ok` first, the later violation may be ended.
-
-**Cause.** The trace puts such records in the log's order by their chains' incarnations (`RecordOrders.java:97`). `StepOrder.java:31` sees one name and compares sequences, and each chain counts from 0 by itself (`RecordOrders.java:72` and `95`).
-It shows whenever the earlier record's chain has the higher count. N7600 calls the order of two incarnations arbitrary, which chains have made untrue.
-
-**How sure.** Of the orders, sure. The two records also race, and it was not traced whether that makes the failure a suspect.
-
-**Smallest fix.** Name it under "Left". A fix puts the incarnation after the sequence in the verdict, and compares that first.
-
 ## 5. A full disk keeps a tile from being mended (N7801)
 
 **Steps.** Fill both twins' disks down to the controller's reserve. Flip one bit in a tile of each, and name those rows. Both drop their states, as before the fix.

@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** A few bytes for each such verdict.
 
-**Left.** A verdict that 0.4.0 made has no sequence, so a tie within one source leaves it open. Two processes of one name are ordered by their sequences, and not by incarnation. Their order in one instant is arbitrary either way.
+**Left.** A verdict that 0.4.0 made has no sequence, so a tie within one source leaves it open. Sources of one name are [N8611](N8611-endings-ignore-incarnations.md).

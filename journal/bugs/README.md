@@ -778,6 +778,7 @@ read only by its author.
 | [N8608](N8608-a-log-that-is-appended-to-its-rotated-file.md) | fixed | a log that was appended to its rotated file counted twice |
 | [N8609](N8609-a-backtest-counts-events-twice.md) | fixed | a backtest with a hole counted events twice |
 | [N8610](N8610-a-lost-copy-of-kept-events-is-never-made-again.md) | fixed | a copy of kept events that was lost with its disk was never made again |
+| [N8611](N8611-endings-ignore-incarnations.md) | fixed | within one instant, endings ordered sources of one name otherwise than the trace |
 | [N7700](N7700-retry-counts-part-of-a-record-twice.md) | fixed | an OpenTelemetry retry counted part of a record twice |
 | [N7701](N7701-live-spool-is-adopted.md) | fixed | a live Java emitter's spool was adopted once its lock was deleted |
 | [N7702](N7702-live-hosts-retires-too-much.md) | fixed | `sources retire --live-hosts` retired bridges, and sources of listed places |

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.io.JsonStringEncoder;
@@ -20,6 +21,7 @@ public final class JsonStencil {
     TEXT,
     OWN_TIME,
     EVIDENCE_TIME,
+    INCARNATION,
     SEQUENCE
   }
 
@@ -27,6 +29,7 @@ public final class JsonStencil {
   private record Blank(Kind kind, int start, int end, long timeNs) {}
 
   private final long modelNs;
+  private final long modelsIncarnation;
   private final byte[] line;
   private final Blank[] blanks;
 
@@ -37,6 +40,7 @@ public final class JsonStencil {
       json.writeRaw('\n');
     }
     modelNs = model.timeNs();
+    modelsIncarnation = VerdictModel.incarnationOf(model);
     line = cutter.out.toByteArray();
     blanks = cutter.blanks.toArray(Blank[]::new);
   }
@@ -59,10 +63,8 @@ public final class JsonStencil {
           writeEscaped(in.array(), in.skip(length), length, out);
           copied = blank.end;
         }
-      } else if (blank.kind == Kind.SEQUENCE) {
-        // It follows the time of decision, which JSON does not show.
-        in.readSigned();
-        byte[] digits = Long.toString(in.readVarint()).getBytes(UTF_8);
+      } else if (blank.kind == Kind.INCARNATION || blank.kind == Kind.SEQUENCE) {
+        byte[] digits = readNumber(blank.kind, in).getBytes(UTF_8);
         out.writeRaw(line, copied, blank.start - copied);
         out.writeRaw(digits, 0, digits.length);
         copied = blank.end;
@@ -78,6 +80,15 @@ public final class JsonStencil {
     out.writeRaw(line, copied, line.length - copied);
     writeHex(idHigh, out.array(), lineStart + ID_OFFSET);
     writeHex(idLow, out.array(), lineStart + ID_OFFSET + 16);
+  }
+
+  private String readNumber(Kind kind, ByteReader in) {
+    if (kind == Kind.SEQUENCE) {
+      return Long.toString(in.readVarint());
+    }
+    // It follows the time of decision, which JSON does not show.
+    in.readSigned();
+    return HexFormat.of().toHexDigits(modelsIncarnation + in.readSigned());
   }
 
   private static void writeEscaped(byte[] utf8, int start, int length, ByteWriter out) {
@@ -122,8 +133,10 @@ public final class JsonStencil {
     }
 
     @Override
-    public void sequence(JsonGenerator json, long sequence) {
-      cut(json, "sequence", Long.toString(sequence), Kind.SEQUENCE, 0);
+    public void sequence(JsonGenerator json, Verdict.Sequence sequence) {
+      String incarnation = HexFormat.of().toHexDigits(sequence.incarnation());
+      cut(json, "incarnation", incarnation, Kind.INCARNATION, 0);
+      cut(json, "sequence", Long.toString(sequence.number()), Kind.SEQUENCE, 0);
     }
 
     private void cut(JsonGenerator json, String name, String value, Kind kind, long timeNs) {

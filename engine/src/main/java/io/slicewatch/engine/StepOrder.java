@@ -7,12 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a verdict's step stands among those of its binding. Within an instant, events come by the
- * names of their sources and then in each source's order, and a deadline comes last.
+ * names of their sources, their incarnations and then in each source's order, and a deadline comes last.
  *
  * @param source null for a deadline
- * @param sequence the event's number at its source, or {@link Verdict#NO_SEQUENCE}
+ * @param sequence null for a deadline, and in the verdicts of release 0.4.0
  */
-public record StepOrder(long timeNs, @Nullable String source, long sequence) {
+public record StepOrder(long timeNs, @Nullable String source, Verdict.@Nullable Sequence sequence) {
   /** A verdict without evidence counts as the last of its instant. */
   public static StepOrder of(Verdict verdict) {
     String source =
@@ -28,7 +28,7 @@ public record StepOrder(long timeNs, @Nullable String source, long sequence) {
     } else if (source == null || other.source == null) {
       return source != null;
     } else if (source.equals(other.source)) {
-      return sequence != Verdict.NO_SEQUENCE && sequence < other.sequence;
+      return sequence != null && other.sequence != null && sequence.isBefore(other.sequence);
     }
     return Arrays.compareUnsigned(source.getBytes(UTF_8), other.source.getBytes(UTF_8)) < 0;
   }

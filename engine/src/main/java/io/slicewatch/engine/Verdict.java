@@ -3,6 +3,7 @@ package io.slicewatch.engine;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostEvents the size of the mass loss that this verdict stands for, or 0
  * @param acknowledgement null unless that is its kind
  * @param sequence for a violation or a resolution that an event causes in a rule which resolves,
- *     that event's number at its source. Otherwise {@link #NO_SEQUENCE}
+ *     that event's place among those of its source's name. Otherwise null
  * @param lateNs for a violation, how long after {@code timeNs} it may truly have happened, or
  *     {@link #NO_BOUND} if that is not known. Only withdrawals read it
  */
@@ -39,9 +40,8 @@ public record Verdict(
     @Nullable VerdictId withdraws,
     long lostEvents,
     @Nullable Acknowledgement acknowledgement,
-    long sequence,
+    @Nullable Sequence sequence,
     long lateNs) {
-  public static final long NO_SEQUENCE = -1;
   public static final long NO_BOUND = -1;
 
   /** Makes one that is no acknowledgement. */
@@ -74,7 +74,7 @@ public record Verdict(
         withdraws,
         lostEvents,
         null,
-        NO_SEQUENCE,
+        null,
         NO_BOUND);
   }
 
@@ -111,6 +111,14 @@ public record Verdict(
 
     public String word() {
       return word;
+    }
+  }
+
+  /** An event's source among those of one name, and its number there. */
+  public record Sequence(long incarnation, long number) {
+    /** As the trace has events of one time and name. */
+    boolean isBefore(Sequence other) {
+      return incarnation != other.incarnation ? incarnation < other.incarnation : number < other.number;
     }
   }
 
@@ -184,7 +192,7 @@ public record Verdict(
         lateNs);
   }
 
-  public Verdict withSequence(long number) {
+  public Verdict withSequence(@Nullable Sequence number) {
     return with(number, lateNs);
   }
 
@@ -198,8 +206,8 @@ public record Verdict(
     return lateNs != NO_BOUND && Times.plus(timeNs, lateNs) < otherNs;
   }
 
-  private Verdict with(long number, long boundNs) {
-    return number == sequence && boundNs == lateNs
+  private Verdict with(@Nullable Sequence number, long boundNs) {
+    return Objects.equals(number, sequence) && boundNs == lateNs
         ? this
         : new Verdict(
             id,

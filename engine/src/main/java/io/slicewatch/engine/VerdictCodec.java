@@ -87,8 +87,10 @@ public final class VerdictCodec {
     if (verdict.lateNs() != Verdict.NO_BOUND) {
       out.writeVarint(verdict.lateNs());
     }
-    if (verdict.sequence() != Verdict.NO_SEQUENCE) {
-      out.writeVarint(verdict.sequence());
+    Verdict.Sequence sequence = verdict.sequence();
+    if (sequence != null) {
+      out.writeLong(sequence.incarnation());
+      out.writeVarint(sequence.number());
     }
     return out.toArray();
   }
@@ -174,7 +176,7 @@ public final class VerdictCodec {
         withdraws,
         lostEvents,
         given,
-        in.hasMore() ? in.readVarint() : Verdict.NO_SEQUENCE,
+        in.hasMore() ? new Verdict.Sequence(in.readLong(), in.readVarint()) : null,
         lateNs);
   }
 

@@ -27,9 +27,10 @@ public final class VerdictJson {
       json.writeStringProperty("time", VerdictJson.time(timeNs));
     }
 
-    /** Writes the member {@code sequence}, as text since it may not fit a double. */
-    default void sequence(JsonGenerator json, long sequence) {
-      json.writeStringProperty("sequence", Long.toString(sequence));
+    /** Writes its two members, as texts since they may not fit a double. */
+    default void sequence(JsonGenerator json, Verdict.Sequence sequence) {
+      json.writeStringProperty("incarnation", HexFormat.of().toHexDigits(sequence.incarnation()));
+      json.writeStringProperty("sequence", Long.toString(sequence.number()));
     }
   }
 
@@ -80,7 +81,7 @@ public final class VerdictJson {
     writeIfAny(json, "reason", verdict.reason());
     writeGaps(json, verdict.gaps());
     writeEvidence(json, verdict.evidence(), blanks);
-    if (verdict.sequence() != Verdict.NO_SEQUENCE) {
+    if (verdict.sequence() != null) {
       blanks.sequence(json, verdict.sequence());
     }
     json.writeStringProperty("version", HexFormat.of().toHexDigits(rule.version()));

@@ -63,8 +63,10 @@ public final class VerdictModel {
       out.writeSigned(story.get(i).timeNs() - usual.timeNs() - shiftNs);
     }
     out.writeSigned(verdict.decidedNs() - model.decidedNs() - shiftNs);
-    if (hasSequence(verdict)) {
-      out.writeVarint(verdict.sequence());
+    Verdict.Sequence sequence = verdict.sequence();
+    if (sequence != null) {
+      out.writeSigned(sequence.incarnation() - incarnationOf(model));
+      out.writeVarint(sequence.number());
     }
     if (hasBound(verdict)) {
       out.writeVarint(verdict.lateNs());
@@ -77,7 +79,12 @@ public final class VerdictModel {
   }
 
   private static boolean hasSequence(Verdict verdict) {
-    return verdict.sequence() != Verdict.NO_SEQUENCE;
+    return verdict.sequence() != null;
+  }
+
+  /** That of others is written as how far it is from this. */
+  static long incarnationOf(Verdict model) {
+    return model.sequence() == null ? 0 : model.sequence().incarnation();
   }
 
   /** Returns the verdict that has these blanks. */
@@ -105,7 +112,7 @@ public final class VerdictModel {
         model.withdraws(),
         model.lostEvents(),
         null,
-        hasSequence(model) ? blanks.readVarint() : Verdict.NO_SEQUENCE,
+        hasSequence(model) ? new Verdict.Sequence(incarnationOf(model) + blanks.readSigned(), blanks.readVarint()) : null,
         hasBound(model) ? blanks.readVarint() : Verdict.NO_BOUND);
   }
 

@@ -110,8 +110,11 @@ public final class Verdicts {
   }
 
   /** Returns the {@link Verdict#sequence} of an event's violation or resolution. */
-  public static long sequence(Route route, EventBlock block, int event) {
-    return route.rule().resolves() ? block.sequence(event) : Verdict.NO_SEQUENCE;
+  public static Verdict.@Nullable Sequence sequence(
+      Route route, Sources sources, EventBlock block, int event) {
+    return route.rule().resolves()
+        ? new Verdict.Sequence(sources.incarnation(block.source(event)), block.sequence(event))
+        : null;
   }
 
   /** Makes a resolution's repeat for one violation, whose ID follows from that violation's. */
@@ -155,7 +158,7 @@ public final class Verdicts {
         null,
         0,
         new Verdict.Acknowledgement(violation.id(), atNs, by, note),
-        Verdict.NO_SEQUENCE,
+        null,
         Verdict.NO_BOUND);
   }
 

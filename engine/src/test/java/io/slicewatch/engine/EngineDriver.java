@@ -36,6 +36,9 @@ public final class EngineDriver implements AutoCloseable {
   /** The sink overflows with this many verdicts. */
   public int room = Integer.MAX_VALUE;
 
+  /** That of the sources of the next events. */
+  long incarnation;
+
   /** Moves instances to the rings and back, if the engine has any. */
   public @Nullable TierShuffler shuffler;
 
@@ -143,7 +146,7 @@ public final class EngineDriver implements AutoCloseable {
   /** Queues an event under one declaration of its type. The block must have room. */
   void queue(Input.Event input, RoutedType type) {
     byte[] fields = input.event().encode(type.schema(), input.flags() != 0);
-    int source = sources.intern(input.event().source(), 0);
+    int source = sources.intern(input.event().source(), incarnation);
     int index = block.add(type.index(), input.placeNs(), source, input.sequence(), fields, 0);
     if (input.flags() == EventBlock.LOST) {
       block.markLost(index);

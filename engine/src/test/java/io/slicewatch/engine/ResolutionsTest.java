@@ -114,7 +114,27 @@ class ResolutionsTest {
             accepted("shipped", 1, 1),
             accepted("paid", 1, 2));
 
-    assertThat(stillOpen(found)).extracting(Verdict::sequence).containsExactly(2L);
+    assertThat(stillOpen(found)).extracting(Verdict::sequence).containsExactly(new Verdict.Sequence(0, 2));
+  }
+
+  @Test
+  void andThatGoesByIncarnationsBeforeSequences() {
+    List<Verdict> found = new ArrayList<>();
+    String rule = "rule r per order { state s { on paid fail \"x\" on shipped resolve } }";
+    Program program = Program.of(RuleSet.compile(EVENTS + rule));
+    try (EngineDriver driver =
+        new EngineDriver(program, PositionRange.ALL, EngineDriver.sinkOf(found::add, found::add))) {
+      driver.incarnation = -1;
+      for (String type : List.of("paid", "shipped", "paid")) {
+        driver.emit(accepted(type, 1, 0).event(), 5 - driver.incarnation);
+        driver.incarnation++;
+      }
+      driver.advance(1000 * EngineDriver.SECOND);
+    }
+
+    assertThat(stillOpen(found.stream().map(each -> Verdict.fromBytes(each.toBytes())).toList()))
+        .extracting(Verdict::sequence)
+        .containsExactly(new Verdict.Sequence(1, 4));
   }
 
   @Test

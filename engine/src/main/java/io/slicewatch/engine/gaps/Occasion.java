@@ -9,6 +9,7 @@ import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import org.jspecify.annotations.Nullable;
 
 /** The event or deadline that a verdict is about. */
 sealed interface Occasion {
@@ -19,10 +20,10 @@ sealed interface Occasion {
   Evidence evidence(Move move);
 
   /** See {@link Verdict#sequence}. */
-  default long sequence() {
+  default Verdict.@Nullable Sequence sequence() {
     return this instanceof Event on
-        ? Verdicts.sequence(on.route, on.block, on.index)
-        : Verdict.NO_SEQUENCE;
+        ? Verdicts.sequence(on.route, on.sources, on.block, on.index)
+        : null;
   }
 
   /** An event, which is valid only while its block is being applied. */

@@ -188,8 +188,8 @@ final class Reporter {
         0,
         null,
         route == null || outcome.kind() == Verdict.Kind.INCONCLUSIVE
-            ? Verdict.NO_SEQUENCE
-            : Verdicts.sequence(route, block, event),
+            ? null
+            : Verdicts.sequence(route, engine.sources(), block, event),
         outcome.kind() == Verdict.Kind.VIOLATION ? latestNs - timeNs : Verdict.NO_BOUND);
   }
 

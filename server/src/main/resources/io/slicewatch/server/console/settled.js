@@ -21,13 +21,15 @@ export const isEnding = (verdict) => verdict.verdict === 'resolution' || verdict
 /** Pads a time to nine places, so that two compare as texts. */
 const exact = (time) => time.replace(/(?:\.(\d+))?Z$/, (_, places = '') => `.${places.padEnd(9, '0')}`);
 
-/** Whether one verdict's step came before another's: by time, then by source and sequence, with a deadline last. */
+/** Whether one verdict's step came before another's: by time, then by source, incarnation and sequence, with a deadline last. */
 function isBefore(first, second) {
   if (exact(first.time) !== exact(second.time)) return exact(first.time) < exact(second.time);
   const [one, other] = [first, second].map((verdict) => verdict.evidence?.at(-1)?.source);
   if (one === undefined || other === undefined) return one !== undefined;
   if (one !== other) return one < other;
-  return Boolean(first.sequence && second.sequence) && BigInt(first.sequence) < BigInt(second.sequence);
+  if (!first.sequence || !second.sequence) return false;
+  const [own, others] = [first, second].map((verdict) => BigInt.asIntN(64, BigInt(`0x${verdict.incarnation}`)));
+  return own === others ? BigInt(first.sequence) < BigInt(second.sequence) : own < others;
 }
 
 /** Whether a verdict takes a violation off the list of open ones. */

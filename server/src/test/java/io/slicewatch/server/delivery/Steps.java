@@ -32,6 +32,6 @@ public final class Steps {
             List.of(new Evidence.Event("e", "app", timeNs, "s", "s", Map.of(), "")),
             "",
             List.of())
-        .withSequence(sequence);
+        .withSequence(new Verdict.Sequence(0, sequence));
   }
 }
