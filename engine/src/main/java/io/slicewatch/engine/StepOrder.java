@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a verdict's step stands among those of its binding. Within an instant, events come by the
- * names of their sources, their incarnations and then in each source's order, and a deadline comes last.
+ * names of their sources, their incarnations and then in each source's order, and a deadline comes
+ * last.
  *
  * @param source null for a deadline
  * @param sequence null for a deadline, and in the verdicts of release 0.4.0

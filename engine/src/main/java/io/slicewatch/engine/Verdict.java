@@ -118,7 +118,9 @@ public record Verdict(
   public record Sequence(long incarnation, long number) {
     /** As the trace has events of one time and name. */
     boolean isBefore(Sequence other) {
-      return incarnation != other.incarnation ? incarnation < other.incarnation : number < other.number;
+      return incarnation != other.incarnation
+          ? incarnation < other.incarnation
+          : number < other.number;
     }
   }
 

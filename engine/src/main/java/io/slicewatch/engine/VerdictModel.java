@@ -112,7 +112,9 @@ public final class VerdictModel {
         model.withdraws(),
         model.lostEvents(),
         null,
-        hasSequence(model) ? new Verdict.Sequence(incarnationOf(model) + blanks.readSigned(), blanks.readVarint()) : null,
+        hasSequence(model)
+            ? new Verdict.Sequence(incarnationOf(model) + blanks.readSigned(), blanks.readVarint())
+            : null,
         hasBound(model) ? blanks.readVarint() : Verdict.NO_BOUND);
   }
 

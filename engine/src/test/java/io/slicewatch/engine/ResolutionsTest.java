@@ -114,7 +114,9 @@ class ResolutionsTest {
             accepted("shipped", 1, 1),
             accepted("paid", 1, 2));
 
-    assertThat(stillOpen(found)).extracting(Verdict::sequence).containsExactly(new Verdict.Sequence(0, 2));
+    assertThat(stillOpen(found))
+        .extracting(Verdict::sequence)
+        .containsExactly(new Verdict.Sequence(0, 2));
   }
 
   @Test

@@ -30,7 +30,9 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Serves a node's {@link KeptFile}s, and deletes the oldest to keep within their age and room. It copies those that a {@link KeptCensus} finds to be alone, and hands on all when its node is drained.
+ * Serves a node's {@link KeptFile}s, and deletes the oldest to keep within their age and room. It
+ * copies those that a {@link KeptCensus} finds to be alone, and hands on all when its node is
+ * drained.
  */
 public final class EventKeeper implements Actor {
   public static final int PAGE_BYTES = 1 << 20;
@@ -209,7 +211,9 @@ public final class EventKeeper implements Actor {
         }
       }
       case Extents told ->
-          censusByLane.computeIfAbsent(told.lane, _ -> new KeptCensus()).take(from.node(), told.extents);
+          censusByLane
+              .computeIfAbsent(told.lane, _ -> new KeptCensus())
+              .take(from.node(), told.extents);
       case Duplicate wanted -> {
         turns++;
         wanted.files.forEach(file -> alone.putIfAbsent(file, turns));

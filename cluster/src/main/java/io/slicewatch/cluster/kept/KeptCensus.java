@@ -59,7 +59,9 @@ final class KeptCensus {
     return due;
   }
 
-  /** A tail file may end with entries that were never committed, so it stands in only for itself. */
+  /**
+   * A tail file may end with entries that were never committed, so it stands in only for itself.
+   */
   private static long firstAlone(Extent extent, List<Extent> byFirstOffset) {
     KeptFile file = extent.file();
     long offset = file.firstOffset();

@@ -109,7 +109,9 @@ public final class Playback {
     }
   }
 
-  /** How many events of the first audience's rules lie in the time played so far. For any thread. */
+  /**
+   * How many events of the first audience's rules lie in the time played so far. For any thread.
+   */
   public long events() {
     return events.get();
   }

@@ -117,7 +117,10 @@ class VerdictBatchTest {
             evidence,
             word(),
             strays() ? List.of(new Verdict.Gap("g", word(), 0, Verdict.Gap.OPEN, "")) : List.of())
-        .withSequence(timeNs % 3 == 0 ? null : new Verdict.Sequence(Long.rotateLeft(timeNs % 5, 62), timeNs >>> 1));
+        .withSequence(
+            timeNs % 3 == 0
+                ? null
+                : new Verdict.Sequence(Long.rotateLeft(timeNs % 5, 62), timeNs >>> 1));
   }
 
   private Map<String, String> map() {

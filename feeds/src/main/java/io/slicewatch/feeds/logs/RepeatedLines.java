@@ -159,11 +159,7 @@ final class RepeatedLines {
   /** Notes if these lines of a rotated file show that a related one was appended to it. */
   void noteAppended(LogFile file, LogLines read) {
     List<HashedBytes> starts =
-        all()
-            .filter(file::isRelatedTo)
-            .map(other -> other.first)
-            .filter(Objects::nonNull)
-            .toList();
+        all().filter(file::isRelatedTo).map(other -> other.first).filter(Objects::nonNull).toList();
     if (read.hasAnyAfterFirst(starts, file.first)) {
       doubt(file, Trait.DERIVED);
     }

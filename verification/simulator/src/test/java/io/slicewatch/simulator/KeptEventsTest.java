@@ -277,9 +277,8 @@ class KeptEventsTest extends ClusterScenario {
     List<Playback.Stretch> played = backtest(0);
     assertThat(played).hasSizeGreaterThan(1);
     assertThat(emittedNs)
-        .filteredOn(
-            timeNs ->
-                played.stream().anyMatch(each -> each.fromNs() <= timeNs && timeNs <= each.untilNs()))
+        .filteredOn(timeNs ->
+            played.stream().anyMatch(each -> each.fromNs() <= timeNs && timeNs <= each.untilNs()))
         .hasSize((int) eventsPlayed);
     List<String> stored = violated(subscriber.verdicts());
     assertThat(violated(found))
