@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.FakeLane.Taken;
+import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Request;
 import java.io.IOException;
@@ -112,6 +113,32 @@ class ErrorBoundTest {
     assertThat(checked(host))
         .hasSize(200)
         .allMatch(event -> Math.max(event.earlyNs(), event.lateNs()) < 1000 * MS);
+  }
+
+  /** The adopter has no CPU for 2 s, in the outage or once it has read the cluster's clock. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 150", "true, -150", "false, 0", "false, 150"})
+  void norIfItsAdopterStandsStillForAMoment(boolean inTheOutage, int slewMs) {
+    host.silent.addAll(VirtualHost.NODES);
+    emitEvery(host.start(SOURCE), 100, 20);
+    host.kill();
+    Sender adopter = host.startProcess();
+    for (int step = 0; step < 160; step++) {
+      adopter.watchForSlews();
+      host.run(250);
+    }
+    if (!inTheOutage) {
+      host.silent.clear();
+      adopter.stayInformed();
+      host.run(250);
+    }
+    host.run(2000);
+    host.slewedNs += slewMs * MS;
+    host.silent.clear();
+    host.adoptAll();
+    host.run(10_000);
+
+    assertThat(checked(host)).hasSize(20).noneMatch(ErrorBoundTest::isGap);
   }
 
   /** An event gets in after the reading that shows the jump, and before the record of it. */

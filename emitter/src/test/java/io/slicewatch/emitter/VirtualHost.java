@@ -132,7 +132,16 @@ final class VirtualHost implements Platform {
   /** Kills the process, and starts another that adopts its spools. */
   void killAndAdopt() {
     kill();
+    startProcess();
+    adoptAll();
+  }
+
+  Sender startProcess() {
     sender = new Sender(this, NODES);
+    return sender;
+  }
+
+  void adoptAll() {
     spools.forEach(memory -> sender.adopt(Spool.open(memory)));
   }
 

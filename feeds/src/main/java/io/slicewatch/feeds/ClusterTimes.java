@@ -70,10 +70,19 @@ public final class ClusterTimes {
 
   /** Waits for a reading from after a moment, which bounds how late that moment was. */
   public void awaitReadingAfter(long monotonicNs) throws InterruptedException {
+    boolean _ = hasReadingWithin(monotonicNs, Long.MAX_VALUE);
+  }
+
+  /** The same, but gives up so long after that moment. */
+  public boolean hasReadingWithin(long monotonicNs, long patienceNs) throws InterruptedException {
     while (!readings.confirms(monotonicNs)) {
+      if (System.nanoTime() - monotonicNs > patienceNs) {
+        return false;
+      }
       wanted.release();
       Thread.sleep(POLL_MS);
     }
+    return true;
   }
 
   /** For how long no node has told the time. */

@@ -193,7 +193,7 @@ sealed interface Note {
   /** The time of the last event of one of a relayed log's sources. See {@link LastTimes}. */
   record Reached(long incarnation, long lastNs) implements Note {}
 
-  /** What a relayed log keeps with its position, from now on. */
+  /** What a relayed log keeps with its position from now on, or the giver of a keyed post's tag. */
   record Bookmarked(int ref, @Nullable Long bookmark) implements Note {}
 
   /** Stands for the kinds that only entries before version 5 have, and that are passed over. */

@@ -8,6 +8,7 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Tag;
+import io.slicewatch.wire.Tags;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -276,14 +277,30 @@ final class PostIntake {
     refused.putAll(acceptStamped(post, known, stamps, loan, nowNs));
     remember(first, repeats, doubtful, refused);
     long settledNs = requireNonNull(find(first)).settledNs;
-    long giver =
-        post.hasBatchedTimes() && hasNoOrder(first)
-            ? Sources.unordered(loan.incarnation())
-            : loan.incarnation();
+    long giver = giverOf(post, loan, repeats > 0);
     Tag tag = settledNs > 0 ? new Tag(settledNs, giver) : tagOf(first, nowNs);
     // This post may be late by one node's error, and the next early by another's, on either clock.
     long errorNs = Math.min(watermark.greatestErrorNs(), MAX_AWAITED_ERROR_NS);
     return new Post.Taken(repeated, doubtful, refused, tag, tag.timeNs() + 1 + 4 * errorNs);
+  }
+
+  /**
+   * Says whose events an accepted post's tag follows. A retry with a key has another loan than its
+   * first try, so that try's giver is kept as its source's bookmark. A receipt has none.
+   */
+  private long giverOf(Post post, Post.Loan loan, boolean isRepeat) {
+    Post.Part first = post.parts().getFirst();
+    Source source = requireNonNull(find(first));
+    long giver =
+        post.hasBatchedTimes() && hasNoOrder(first)
+            ? Sources.unordered(loan.incarnation())
+            : loan.incarnation();
+    if (first.numbering() != Post.Numbering.KEY) {
+      return giver;
+    } else if (!isRepeat) {
+      draft.note(new Note.Bookmarked(source.ref(), giver));
+    }
+    return Objects.requireNonNullElse(source.bookmark, Tags.NOBODY);
   }
 
   /**

@@ -190,6 +190,10 @@ final class SourceRegistry {
       } else if (ref >= 0) {
         brings(source, hello.earliestNs());
       }
+      if (hello.visit() > 0 && first == 0 && hello.earliestNs() > 1) {
+        // Its first lane may never hear of its first events.
+        brings(source, hello.earliestNs());
+      }
     } else if (source.phase == Note.Phase.RETIRED) {
       draft.note(new Note.Standing(source.ref(), Note.Phase.WATCHED, 0, 0));
       if (source.ref() >= 0) {

@@ -77,6 +77,7 @@ public final class ClockReadings {
 
   /** Adds the time that a node gave between two moments, which are later than all before. */
   public synchronized void add(long askedNs, long answeredNs, long timeNs, long errorNs) {
+    history.expectNodeError(errorNs);
     history.add(askedNs, answeredNs, timeNs - errorNs - answeredNs, timeNs + errorNs - askedNs);
   }
 

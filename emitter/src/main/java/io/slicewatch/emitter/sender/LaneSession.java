@@ -164,7 +164,7 @@ public final class LaneSession extends HandleOwner {
     ring().close();
     sender.execute(() -> {
       wantsToClose = true;
-      if (other != null) {
+      if (other != null && welcomed.isDone()) {
         other.part();
       }
       if (state == State.APART && outbox.isUnheardOf()) {
@@ -206,6 +206,8 @@ public final class LaneSession extends HandleOwner {
     sender.connectionTo(visits.lane(), sharesConnection).add(this);
     if (visits.otherLane() != Spool.NO_LANE) {
       visitOtherLane(false);
+    } else if (ring != null && outbox.needsReadings() && !spool.kind().hasHomeLane()) {
+      new SecondChoice(sender, this, outbox, this::approach).look();
     }
   }
 
@@ -520,7 +522,13 @@ public final class LaneSession extends HandleOwner {
    * only brings a newer directory.
    */
   private void onMove(int lane) {
-    if (other == null && !wantsToClose && lane != spool.lane() && lane <= Visits.MAX_LANE) {
+    if (!wantsToClose) {
+      approach(lane);
+    }
+  }
+
+  private void approach(int lane) {
+    if (other == null && lane != spool.lane() && lane <= Visits.MAX_LANE) {
       spool.setVisits(spool.visits().approaching(lane));
       visitOtherLane(true);
     }
@@ -552,7 +560,9 @@ public final class LaneSession extends HandleOwner {
       lostUpToSequence = welcome.nextSequence();
     }
     ackRequests.start();
-    welcomed.complete(welcome.floorNs());
+    if (welcomed.complete(welcome.floorNs()) && other != null) {
+      other.part();
+    }
     send(true);
   }
 
@@ -610,6 +620,9 @@ public final class LaneSession extends HandleOwner {
     if (rejected.reason() == Reply.Rejection.INVALID) {
       warn("the cluster will not take it: " + rejected.message());
       end(new IllegalStateException(rejected.message()));
+    } else if (rejected.reason() == Reply.Rejection.NO_NEW_SOURCES && other != null) {
+      // Picking again would forget that lane, which would wait for it for ever.
+      other.part();
     } else if (rejected.reason() == Reply.Rejection.NO_NEW_SOURCES) {
       pausedUntilNs = sender.nowNs();
       rejectedBy = spool.lane();

@@ -52,7 +52,7 @@ final class OtherVisit extends HandleOwner {
   /** Gives this lane to the session and takes its old one, if the time has come. */
   boolean swapIfDue() {
     if (state != State.OPEN
-        || session.state != State.OPEN
+        || (session.state != State.OPEN && session.welcomed().isDone())
         || !takesTheRest()
         || outbox.acknowledgedSequence() < outbox.nextSequence()) {
       return false;
@@ -61,9 +61,10 @@ final class OtherVisit extends HandleOwner {
     spool.setVisits(spool.visits().swapped());
     LaneConnection old = requireNonNull(session.connection);
     int oldHandle = session.handle;
+    State oldState = session.state;
     session.attach(requireNonNull(connection), handle);
     attach(old, oldHandle);
-    state = State.OPEN;
+    state = oldState;
     part();
     return true;
   }

@@ -1,6 +1,8 @@
 package io.slicewatch.emitter.sender;
 
 import io.slicewatch.wire.Protocol;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
@@ -23,6 +25,16 @@ final class Slews {
 
   private static final long MEASURES_APART_NS = 200_000_000;
 
+  private static final long NEVER_NS = Long.MIN_VALUE / 4;
+  private static final int MOST_LAPSES = 256;
+
+  /**
+   * A stretch in which nothing watched, as when the process had no CPU.
+   *
+   * @param totalNs the total at its end
+   */
+  private record Lapse(long fromNs, long untilNs, long totalNs) {}
+
   private final LongSupplier monotonicNs;
   private final LongSupplier unslewedNs;
   private final IntSupplier unseenPpm;
@@ -33,10 +45,10 @@ final class Slews {
   private long leadNs;
   private long totalNs;
 
-  // The latest unbroken run of calls to watch, and the total as it began.
-  private long watchedFromNs;
-  private long watchedUntilNs;
-  private long totalBeforeNs;
+  private long watchedUntilNs = NEVER_NS;
+
+  /** Oldest first. The first has all the time that is too old to be told apart. */
+  private final List<Lapse> lapses = new ArrayList<>();
 
   Slews(LongSupplier monotonicNs, LongSupplier unslewedNs, IntSupplier unseenPpm) {
     this.monotonicNs = monotonicNs;
@@ -44,7 +56,6 @@ final class Slews {
     this.unseenPpm = unseenPpm;
     this.readNs = monotonicNs.getAsLong();
     this.measuredNs = readNs;
-    this.watchedUntilNs = readNs - 2 * OVERDUE_NS;
   }
 
   /** Call this several times a second. */
@@ -52,8 +63,7 @@ final class Slews {
     long unused = look();
     long nowNs = monotonicNs.getAsLong();
     if (nowNs - watchedUntilNs > OVERDUE_NS) {
-      watchedFromNs = nowNs;
-      totalBeforeNs = totalNs;
+      addLapse(new Lapse(watchedUntilNs, nowNs, totalNs));
     }
     watchedUntilNs = nowNs;
     long sinceNs = nowNs - measuredNs;
@@ -64,10 +74,23 @@ final class Slews {
     }
   }
 
-  /** Returns the most slew there was from a moment on, but for what was seen after some total. */
-  long mostSinceNs(long monotonicNs, long untilTotalNs) {
-    return ClockHistory.mostSlewNs(watchedFromNs - monotonicNs)
-        + Math.max(0, untilTotalNs - totalBeforeNs);
+  private void addLapse(Lapse lapse) {
+    lapses.add(lapse);
+    if (lapses.size() > MOST_LAPSES) {
+      Lapse second = lapses.remove(1);
+      lapses.set(0, new Lapse(NEVER_NS, second.untilNs, second.totalNs));
+    }
+  }
+
+  /** Returns the most slew there was between two moments, but for what was seen after a total. */
+  long mostBetweenNs(long fromNs, long untilNs, long untilTotalNs) {
+    long unwatchedNs = lapses.isEmpty() ? untilNs - fromNs : 0;
+    long totalBeforeNs = lapses.isEmpty() ? 0 : lapses.get(0).totalNs;
+    for (Lapse lapse : lapses) {
+      unwatchedNs += Math.max(0, Math.min(untilNs, lapse.untilNs) - Math.max(fromNs, lapse.fromNs));
+      totalBeforeNs = lapse.untilNs <= fromNs ? lapse.totalNs : totalBeforeNs;
+    }
+    return ClockHistory.mostSlewNs(unwatchedNs) + Math.max(0, untilTotalNs - totalBeforeNs);
   }
 
   /** Returns the last moment at which the clock's rate was measured, or a reading came. */

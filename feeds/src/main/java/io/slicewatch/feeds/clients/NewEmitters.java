@@ -20,12 +20,24 @@ final class NewEmitters {
 
   private record Arrival(long afterNs, long servedNs) {}
 
+  /** For how long a newcomer's first batch waits for a reading of the clock. */
+  final Duration announceAfter;
+
   private final Map<Path, Arrival> waiting = new HashMap<>();
   private long scannedNs = Long.MIN_VALUE;
   private long takenNs;
 
   /** For how long in all the cluster has been taking this host's batches. */
   private long servedNs;
+
+  /** A new source has 0.3 s to be heard of, and after a stall a good reading takes seconds. */
+  NewEmitters() {
+    this(Duration.ofMillis(75));
+  }
+
+  NewEmitters(Duration announceAfter) {
+    this.announceAfter = announceAfter;
+  }
 
   /** Takes the new folders of a scan that began at a moment. */
   synchronized void found(Collection<Path> folders, long scanNs) {

@@ -19,6 +19,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -38,11 +39,12 @@ class ClientRelayTest implements Nodes {
 
   private final long offsetNs = System.currentTimeMillis() * 1_000_000 - System.nanoTime();
   private final List<RelayBatch> taken = new ArrayList<>();
-  private final NewEmitters newEmitters = new NewEmitters();
+  private NewEmitters newEmitters = new NewEmitters(Duration.ofHours(1));
   @TempDir Path folder;
   private long position = RelayBatch.NO_POSITION;
   private Predicate<RelayBatch> killsAgent = _ -> false;
   private int mostBytes = Integer.MAX_VALUE;
+  private volatile boolean tellsNoTime;
   private int version = 1;
   private String moreOfHeader = "";
   private int shareBytes = 1 << 20;
@@ -177,6 +179,27 @@ class ClientRelayTest implements Nodes {
     run();
 
     assertThat(taken.getLast().header().closes()).isTrue();
+  }
+
+  /** No reading comes until the nodes have had a batch. After a stall, none is good for seconds. */
+  @Test
+  void aNewcomerIsAnnouncedWithoutWaitingForAGoodReading() throws Exception {
+    ClusterTimes times = ClusterTimes.start(this, null);
+    newEmitters = new NewEmitters();
+    newEmitters.found(List.of(), Long.MAX_VALUE / 2);
+    tellsNoTime = true;
+    emit();
+    killsAgent =
+        _ -> {
+          tellsNoTime = false;
+          return false;
+        };
+
+    run(times);
+
+    assertThat(taken.getFirst().records()).isEmpty();
+    assertThat(taken.getFirst().header().promiseNs()).isZero();
+    assertThat(timesNs()).hasSize(1);
   }
 
   @Test
@@ -329,12 +352,18 @@ class ClientRelayTest implements Nodes {
   }
 
   @Override
-  public RelayBatch.Time time() {
+  public RelayBatch.Time time() throws IOException {
+    if (tellsNoTime) {
+      throw new IOException("no answer");
+    }
     return new RelayBatch.Time(System.nanoTime() + offsetNs, 0);
   }
 
   private void run() throws IOException, InterruptedException {
-    ClusterTimes times = ClusterTimes.start(this, null);
+    run(ClusterTimes.start(this, null));
+  }
+
+  private void run(ClusterTimes times) throws IOException, InterruptedException {
     new ClientRelay(
             new ClientFolder(folder),
             new Relay(this),

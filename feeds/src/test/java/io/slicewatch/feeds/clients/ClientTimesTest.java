@@ -31,6 +31,21 @@ class ClientTimesTest {
     assertThat(span.earliestNs()).isBetween(momentNs + OFFSET - SECOND, momentNs + OFFSET);
   }
 
+  /** After eight minutes the nodes state an error of 600 ms, which is gone five seconds later. */
+  @Test
+  void afterALongStallItWaitsForTheNodesToAgree() {
+    ClockReadings readings = new ClockReadings(System::nanoTime, () -> 0);
+    long momentNs = 2 * SECOND;
+    readings.add(SECOND, SECOND + MS, OFFSET + SECOND, MS);
+
+    long endNs = 480 * SECOND;
+    for (long atNs = endNs; !readings.confirms(momentNs); atNs += 25 * MS) {
+      readings.add(atNs, atNs + MS, OFFSET + atNs, atNs < endNs + 5 * SECOND ? 600 * MS : MS);
+    }
+
+    assertThat(readings.find(momentNs).latestNs()).isLessThan(OFFSET + momentNs + SECOND);
+  }
+
   @Test
   void aNewAgentSeesThatTheHostWasSuspendedSinceTheLast(@TempDir Path folder)
       throws IOException, InterruptedException {

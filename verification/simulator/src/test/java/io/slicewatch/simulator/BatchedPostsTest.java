@@ -11,7 +11,6 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Tag;
 import java.time.Duration;
@@ -213,7 +212,6 @@ class BatchedPostsTest extends ClusterScenario {
   }
 
   @Test
-  @KnownBug("N664")
   void soDoesThatOfARetry() {
     run(1000);
     Post lock = at(0, "door", "lock", "a", new Posted(RULES)).as(Post.Numbering.KEY, 1, 7, null);

@@ -11,7 +11,6 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +80,6 @@ class LateNewcomersTest extends ClusterScenario {
    * stands for the round trips of their handshakes, which simulated connections lack.
    */
   @Test
-  @KnownBug("N6957")
   void oneWhoseHelloWaitsInASlowLinkOfTheClusterIsNotLate() {
     connect("first", "hold");
     int slow = cluster.map().lanes().getFirst().primary().node();
@@ -97,6 +95,8 @@ class LateNewcomersTest extends ClusterScenario {
     run(5_000);
 
     assertThat(gaps()).noneMatch(gap -> gap.cause().equals("late"));
+    run(40_000);
+    assertThat(gaps()).as("no lane that it left waits for it").isEmpty();
   }
 
   private Application captureUnheard(String hold) {
