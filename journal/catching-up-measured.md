@@ -116,10 +116,10 @@ In the last, 10.1 of the 12 cores were busy, at 2.74 CPU-s per million.
 
 ## Leads from reading the changes
 
-A model read them, and did not try these.
+A model read them, and did not try these. Another then followed up the first and the last.
 
-- With `--source-wait 2s`, a crowded source that is out of credit repeats itself as seldom as every 1.45 s. A little jitter could make a needless `silent` gap.
+- With `--source-wait 2s`, a crowded source that is out of credit repeats itself as seldom as every 1.45 s. That cannot happen: only a lane whose source wait is at least 5 s slows its sources down (`CadenceTest`).
 - A copy that is behind stays short of its frontier by up to one and a half races, until the frontier moves. One that stands still, as on a full disk, delays those alerts.
-- `EmitterSession.heldBack` sends a delay of 0 whenever credit trails the clock. Emitters of 0.4.0 may then send again in a tight loop.
+- `EmitterSession.heldBack` sends a delay of 0 whenever credit trails the clock. Emitters of 0.4.0 heed credit by the same code, and get the lower credit first. Only a record that is over 1 s ahead of the clock, with a bound of over 0.5 s, is sent again at once. Each refusal waits for a commit, so that is no tight loop. This was read, and not run.
 
 Three seeds fail, before these changes too, and are not traced: 14000925308 breaks `NO_SILENT_MISS`, and 14000810046 and 14000810092 fail with `--crowded`.

@@ -8,10 +8,8 @@ Their finds have files in [bugs](bugs/README.md). **The fixes of endings, of the
 | Two scenarios of the record check under a backlog, with a kill and with an outage, failed. Lists lacked instances, which fits the first page's `as_of`. The second also had 53 needless `inconclusive` verdicts, mostly `late`. The other seven were not run | Once each, at a load of over 50 |
 | A twin trailed by 62 s and did not take its leader's state. It does so only if that is cheaper, which was not checked | Once, on a starved machine |
 | `can-stop --wait` rightly said no for 100 s, as the twin lost ground. So its script could not finish | The same |
-| A Java process that started and died within an outage, with no agent, made a `clock` gap | Once |
 | Chains of edits and rollbacks had 19 violations that a checker did not expect. It does not model lengthened timers, which all five that were read had | Once |
 | A backtest with a hole counted 6,869 events of 4,996 | Once |
-| A process in another PID namespace that opens and closes its own spool's lock can still be adopted | By reading |
 | `HandOvers.matching` recalls all of a parent's children from tiles at once. Under 1 GiB free, no tiles are folded | By reading |
 
 A seventh model only read the changes from 32fab7040 to 3ad403aa. Its first lead was a false violation, which is [fixed](bugs/N5200-first-day-blames-the-past.md). These are its others, with the lines of 3ad403aa.

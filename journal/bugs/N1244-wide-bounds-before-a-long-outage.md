@@ -12,6 +12,9 @@ The oracle allows that event only 20 ms. Its limit grows with the time since tro
 
 Seed 6000020156 is of the same kind. A source is suspended for 280 ms during an outage. An event from 5.5 s earlier has had no reading since, so its late bound is 335 ms, and a look-up's match is left open.
 
-**Not done.** Either change to the oracle would pass the seed, but would loosen it. Narrowing the bound takes a way to rule out a stop of the emitter's clock without a later reading.
+**No emitter can know better.** Take the test's two events, 50 ms apart, and a minute without a reading. In one run the first host's clock is exact. In another its machine is frozen for 55 ms just before its event, as in a live migration, which stops
+the wall clock too, and then runs fast by 920 parts in a million, which bounds allow for. Every reading and every stamp is the same in both, and the events' true order is not. So only a suspect is right for both.
+
+Believing the wall clock about stops would end it, and give a false violation in the second run. Either change to the oracle would pass the seed, but would loosen it.
 
 **Test.** `UnsentAtAnOutageTest.andIfTheyHadNot` is expected to fail. Both seeds now have other histories, and must pass.

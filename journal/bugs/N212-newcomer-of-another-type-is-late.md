@@ -18,6 +18,8 @@ State: partly fixed
 
 **Test.** `RelayCallsTest.aSmallCallDoesNotWaitOutAPausedNode`. The tester's script passed three runs of four. In the other, on a machine with a load of nearly 60 on 32 cores, one job of five was still late.
 
+A newcomer also no longer waits for a reading of the clock: after 75 ms the agent [announces it with an empty batch](N8000-a-long-stall-doubles-the-bounds.md).
+
 **Left.** No failure is lost any more: since [W22](W22-late-failures-reach-nobody.md) a late event that may have broken a rule is a suspect. Whether it is late is still a race. An agent that takes over 0.3 s to tell of a new source, as on an overloaded host, may be too late, though it is not cut off. `OwnTimesTest.aChildOfAnotherTypeIsNotLateWhileItsParentWaitsForIt` is expected to fail.
 A lane could hold every type of a host whose agent says that it is waiting for a newcomer. That was weighed twice and not built. An agent that is starved is as slow to say so as to tell of the newcomer,
 and a lane cannot tell it from a host that has died. Where the word did arrive, one slow newcomer would delay the alerts of every rule.

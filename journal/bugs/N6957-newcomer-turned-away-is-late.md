@@ -1,6 +1,6 @@
 # N6957: a source that connected beside a slow link was turned away, and then was late
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, at a63be05f: `verification/faultcheck/run local --seed 990004 --part 1 --rate 2000 --sources 8`, on four cores of its own.
 
@@ -12,12 +12,19 @@ It had picked a lane at random, and its hello very likely waited in the slow lin
 
 Delaying all that reaches the node by 1.5 s did not show it in the simulator, in two tries. The lane's own commits are then as slow as a hello. A real connection needs several round trips first, so the test delays only the newcomers.
 
-| Option, none of them built | Why not |
+**Fix.** A new source that has events asks its lane for the time, which is told at once. With no answer after 80 ms, it begins an ordinary move to a lane on another node (`SecondChoice`). Its first lane has had no record, so it changes over as soon as the
+second has welcomed it, and closes its visit to the first whenever that answers. If the first answers sooner, it stays. The spool names both lanes throughout, so an adopter can finish either. There is no new message, and lanes of 0.4.0 do their part.
+
+| Option that lost | Why |
 |---|---|
 | The directory leaves out a lane whose node is slow | The controller knows that only seconds later, and then moves the lane anyway |
-| The emitter tries another lane after a moment | A newcomer has only 0.3 s, and one source must never be open on two lanes |
-| The node that gives the directory holds the source's types until its hello is logged | This would do it. It needs the types in the emitter's first question, and a hold that outlives that node |
+| The node that gives the directory holds the source's types until its hello is logged | It needs the types in the emitter's first question, and a hold that outlives that node |
+| Try a second lane whenever the welcome is slow | A welcome waits for two disks. After an outage every source would make a second connection |
 
-**Test.** `LateNewcomersTest.oneWhoseHelloWaitsInASlowLinkOfTheClusterIsNotLate` is expected to fail.
+**A wrong guess.** Trying another lane was first ruled out, since one source must never be open on two. But a move already does that safely, with a visit to each.
 
-**Left.** The fix. The events are in a reported gap, and withdraw what they could have averted.
+**Test.** `LateNewcomersTest.oneWhoseHelloWaitsInASlowLinkOfTheClusterIsNotLate`. It now also demands that no lane goes on waiting for a source that has left it.
+
+**Cost.** One more connection, for a source that emits before it is watched and whose lane is over 80 ms away. It tries once, and only while its first event is under 0.5 s old.
+
+**Left.** A bridge must use the lane of its name. And a source whose own link is slow reaches no lane in time, as the manual says.

@@ -1,6 +1,6 @@
 # N8000: after a long stall the nodes' own error doubled the bounds, and made gaps
 
-State: partly fixed
+State: fixed
 
 **Found by** a model, with probes in four real nodes that were paused for 300 s.
 
@@ -10,8 +10,9 @@ State: partly fixed
 
 **Fix.** While the node states over 20 ms, they wait for an eighth of the stall, and at most 10 s. A good reading ends that at once. Waiting makes no bound untrue.
 
-**Test.** `StalledClusterTest.aStallOfEightMinutesMakesNoGap`, which fails without it.
+The agent at first kept its 3 s, since it brought a new emitter only after a reading, and a longer wait would have made that late. It now announces one with an empty batch if no reading has come within 75 ms, and waits as long as the others.
+That batch promises nothing, so the lane waits from its own frontier.
 
-**Left.** The agent still waits only 3 s. It brings a new emitter only after a reading, so a longer wait would make that late. It would first have to announce the emitter with an empty batch. This is from reading, and has no test.
+**Test.** `StalledClusterTest.aStallOfEightMinutesMakesNoGap`, `ClientTimesTest.afterALongStallItWaitsForTheNodesToAgree` and `ClientRelayTest.aNewcomerIsAnnouncedWithoutWaitingForAGoodReading`. Each fails without its fix. No real agent has been stalled for that long.
 
 **Cost.** After 300 s, lanes start about 4 s later. [The journal](../first-seconds.md#what-stands-in-the-way) says how the nodes might agree sooner.

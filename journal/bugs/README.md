@@ -394,7 +394,7 @@ read only by its author.
 | [N661](N661-refused-times-lose-their-error.md) | fixed | the times in a post with wrong parameters lost their error |
 | [N662](N662-delay-of-an-undeclared-type.md) | fixed | a delay that was stated before its type was declared was forgotten |
 | [N663](N663-successor-passes-an-unsent-spool.md) | fixed | a bridge's successor promised past the unsent spool of its predecessor |
-| [N664](N664-answers-tags-that-prove-nothing.md) | partly fixed | the tags in two kinds of answer proved nothing |
+| [N664](N664-answers-tags-that-prove-nothing.md) | fixed | the tags in two kinds of answer proved nothing |
 | [N665](N665-gap-reaches-back-twice-the-delay.md) | fixed | a failover's gap reached back twice `max_delay_ms`, and withdrew true violations |
 | [N666](N666-busy-port-hides-silence.md) | fixed | on a node with many HTTPS clients, a dead source held its rules for six times the source wait |
 | [N667](N667-bridge-repeats-an-event.md) | fixed | a bridge that relayed the same event at each start held its rules for ever |
@@ -711,7 +711,7 @@ read only by its author.
 | [N6752](N6752-slow-machines-skip-their-rehearsal.md) | fixed | the slowest machines skipped their rehearsal |
 | [N6902](N6902-alerts-are-late-after-a-fast-fill.md) | open | alerts are late after a fast fill to 200M instances |
 | [N6956](N6956-twins-differ-during-the-upgrade.md) | partly fixed | twins of two releases differ, and a failure across an edit of a rule with a look-up has no verdict |
-| [N6957](N6957-newcomer-turned-away-is-late.md) | open | a source that connected beside a slow link was turned away, and then was late |
+| [N6957](N6957-newcomer-turned-away-is-late.md) | fixed | a source that connected beside a slow link was turned away, and then was late |
 | [N6958](N6958-posts-behind-lost-packets-swap.md) | fixed | posts without times waited behind lost packets, and gave false violations |
 | [N7001](N7001-a-kill-takes-longer-than-in-0.3.0.md) | fixed | a node's kill held events for seconds |
 | [N7010](N7010-a-backlog-suspends-a-sound-rule.md) | fixed | a backlog suspended a sound rule |
@@ -749,6 +749,8 @@ read only by its author.
 | [N8500](N8500-a-gap-counts-as-the-first-event.md) | fixed | a gap counted as a rule's first event, and ended its past early |
 | [N8501](N8501-waits-that-covered-too-little.md) | fixed | a client's stated wait did not cover all that was queued behind it |
 | [N8502](N8502-a-barred-line-is-called-a-gap.md) | fixed | a wrong line of a type that the token lacks was called a gap, and made none |
+| [N8503](N8503-a-lapse-voids-the-watch-for-slews.md) | fixed | sources that died in an outage became `clock` gaps, if their adopter once stood still |
+| [N8504](N8504-a-lost-lock-in-another-namespace.md) | fixed | a live Java process in another container was adopted once it had read its own lock |
 | [N7501](N7501-node-behind-on-rules-refuses.md) | fixed | a node that was behind on the rules refused a right post, with no gap |
 | [N7502](N7502-drain-blinds-posted-types.md) | fixed | a planned drain was a gap of 17 s for posted types |
 | [N7503](N7503-stuttering-node-stops-posted-rules.md) | fixed | one node that kept stalling stopped every rule on a posted type |
@@ -786,7 +788,7 @@ read only by its author.
 | [N7802](N7802-two-rules-fill-the-memory.md) | fixed | two rules that filled the memory together stopped intake for good |
 | [N7803](N7803-a-dismissal-waits-behind-the-backlog.md) | partly fixed | a dismissal that would free memory waits behind the backlog |
 | [N7804](N7804-the-heaps-bounds-do-not-add-up.md) | open | the bounds on a node's queues add up to more than its heap |
-| [N8000](N8000-a-long-stall-doubles-the-bounds.md) | partly fixed | after a long stall the nodes' own error doubled the bounds, and made gaps |
+| [N8000](N8000-a-long-stall-doubles-the-bounds.md) | fixed | after a long stall the nodes' own error doubled the bounds, and made gaps |
 | [N8001](N8001-a-storm-of-questions-for-the-time.md) | fixed | after a stall, every source asked for the time a hundred times a second |
 | [N8002](N8002-sources-are-overdue-as-they-return.md) | fixed | after a stall, a source that was a moment slower than the rest was overdue |
 | [N8003](N8003-rounds-of-credit-wait-for-readings.md) | fixed | rounds of credit waited for a few sources' readings of the clock |

@@ -229,9 +229,7 @@ class ProcessTest {
   @Test
   void aMissingLockDoesNotShowThatAProcessInAnotherNamespaceIsDead() throws Exception {
     startAndAwait().destroyForcibly().waitFor();
-    Path folder = folderWithASpool();
-    String unseen = folder.getFileName().toString().replaceFirst("^(\\d+-\\d+)-\\d+", "$1-1");
-    folder = Files.move(folder, spools.resolve(unseen));
+    Path folder = inAnotherNamespace(folderWithASpool());
     Files.delete(folder.resolve("lock"));
 
     // An agent that has adopted a later process has looked here too.
@@ -241,6 +239,23 @@ class ProcessTest {
     assertThat(node.lane.sources().get(0).ending).isNull();
 
     Files.createFile(folder.resolve("lock"));
+    adoptOne();
+    assertThat(node.lane.sources().get(0).ending).isEqualTo(Ending.ADOPTED);
+  }
+
+  /** It has read its own lock, as a backup tool in it would, and so has lost that. */
+  @Test
+  void norDoesAFreeOne() throws Exception {
+    Process alive = startAndAwait();
+    inAnotherNamespace(folderWithASpool());
+
+    for (int looks = 0; looks < 4; looks++) {
+      startAndAwait().destroyForcibly().waitFor();
+      adoptOne();
+    }
+    assertThat(node.lane.sources().get(0).ending).isNull();
+
+    alive.destroyForcibly().waitFor();
     adoptOne();
     assertThat(node.lane.sources().get(0).ending).isEqualTo(Ending.ADOPTED);
   }
@@ -317,6 +332,11 @@ class ProcessTest {
   }
 
   /** A process that has lived for long enough has also left a folder with the cluster's time. */
+  private Path inAnotherNamespace(Path folder) throws IOException {
+    String unseen = folder.getFileName().toString().replaceFirst("^(\\d+-\\d+)-\\d+", "$1-1");
+    return Files.move(folder, spools.resolve(unseen));
+  }
+
   private Path folderWithASpool() throws IOException {
     try (Stream<Path> folders = Files.list(spools)) {
       return folders.filter(each -> Files.exists(each.resolve("0.spool"))).findAny().orElseThrow();

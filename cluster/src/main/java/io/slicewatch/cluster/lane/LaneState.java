@@ -459,12 +459,14 @@ final class LaneState implements RecordSink {
       case Note.Lost lost -> accepted -= lost.records();
       case Note.TypeUsed used -> firstUses.byType().merge(used.type(), used.firstNs(), Math::min);
       case Note.FirstEvent first -> firstUses.eventsByType().put(first.type(), first.firstNs());
-      case Note.Backlog backlog -> {
-        backlogs.putLast(backlog.incarnation(), backlog);
-        if (backlogs.size() > Note.Backlog.MOST) {
-          backlogs.pollFirstEntry();
-        }
-      }
+      case Note.Backlog backlog -> keep(backlog);
+    }
+  }
+
+  private void keep(Note.Backlog backlog) {
+    backlogs.putLast(backlog.incarnation(), backlog);
+    if (backlogs.size() > Note.Backlog.MOST) {
+      backlogs.pollFirstEntry();
     }
   }
 

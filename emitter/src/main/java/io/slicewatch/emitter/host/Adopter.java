@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A process is dead when it is not seen to run <em>and</em> its lock is free. Neither is enough:
  * a process in another container cannot be seen, and one that opens and closes its own lock file,
- * as a backup tool in it might, silently loses the lock. A lock that is missing is not free. The
+ * as a backup tool in it might, silently loses the lock. One that does
+ * both still has its {@link LifeSign}. A lock that is missing is not free. The
  * adopter then holds the lock, so that there is only one. If the cluster does not answer it, or
  * turns it away, it lets go again, since another process may be able to get through.
  *
@@ -188,7 +189,9 @@ public final class Adopter {
     FileChannel lock = left.open(SpoolFiles.LOCK);
     List<CompletableFuture<?>> closing = new ArrayList<>();
     try {
-      if (lock.tryLock() == null || SpoolFiles.removeIfEmpty(folder)) {
+      if (lock.tryLock() == null
+          || (!owner.canBeSeen() && LifeSign.isIn(folder))
+          || SpoolFiles.removeIfEmpty(folder)) {
         return;
       }
       if (!sender.confirmCluster()) {

@@ -174,6 +174,7 @@ final class SpoolFiles {
     Path folder =
         Files.createDirectory(root.resolve(POSIX ? "." + name : name), privately("rwx------"));
     FileChannel lock = createLocked(folder.resolve(LOCK));
+    LifeSign.showIn(folder);
     return new OwnFolder(Files.move(folder, root.resolve(name)), lock);
   }
 
@@ -226,7 +227,7 @@ final class SpoolFiles {
     return spare.bytes();
   }
 
-  private static FileAttribute<?>[] privately(String permissions) {
+  static FileAttribute<?>[] privately(String permissions) {
     if (!POSIX) {
       return new FileAttribute<?>[0];
     }

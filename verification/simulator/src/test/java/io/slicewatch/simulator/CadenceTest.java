@@ -35,7 +35,7 @@ class CadenceTest {
       """;
 
   @ParameterizedTest
-  @CsvSource({"150, 30, 250", "250, 30, 500", "250, 1, 250"})
+  @CsvSource({"150, 30, 250", "250, 30, 500", "250, 1, 250", "250, 4, 250"})
   void aCrowdSendsLessOftenAndIsNeverOverdue(int sources, int waitSeconds, long periodMs) {
     SimulatedWorld world = new SimulatedWorld(1);
     Shape shape = new Shape(3, 3, 1, 1, 1L << 30, Duration.ofSeconds(waitSeconds));
