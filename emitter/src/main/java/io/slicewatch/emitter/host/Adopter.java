@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A process is dead when it is not seen to run <em>and</em> its lock is free. Neither is enough:
  * a process in another container cannot be seen, and one that opens and closes its own lock file,
- * as a backup tool in it might, silently loses the lock. One that does
- * both still has its {@link LifeSign}. A lock that is missing is not free. The
- * adopter then holds the lock, so that there is only one. If the cluster does not answer it, or
- * turns it away, it lets go again, since another process may be able to get through.
+ * as a backup tool in it might, silently loses the lock. One that does both still has its {@link
+ * LifeSign}. A lock that is missing is not free. The adopter then holds the lock, so that there is
+ * only one. If the cluster does not answer it, or turns it away, it lets go again, since another
+ * process may be able to get through.
  *
  * <p>Another cluster's spool is left alone, however old. Its age does not show that its cluster is
  * gone.

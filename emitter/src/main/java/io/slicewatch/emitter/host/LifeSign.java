@@ -79,7 +79,8 @@ final class LifeSign {
   private static boolean withShortPath(Path folder, Use use) {
     try {
       String name = "." + Integer.toHexString(ThreadLocalRandom.current().nextInt());
-      Path own = Files.createDirectory(folder.resolveSibling(name), SpoolFiles.privately("rwx------"));
+      Path own =
+          Files.createDirectory(folder.resolveSibling(name), SpoolFiles.privately("rwx------"));
       try {
         Path path = own.resolve("s");
         return path.toString().getBytes(UTF_8).length <= MOST_PATH_BYTES && use.at(path);
