@@ -22,3 +22,10 @@ That was a wrong guess. A stopped rule with look-ups already takes each late eve
 **Tests.** `SuspendedRuleTest.orHasALookUp` was an expected failure. `ChangedLookupsPropertyTest` has a silent source bring random events after the suspension: no violation may be false, and with no such event all must come. It fails without the fix.
 
 **Cost.** If the source does bring late events, other keys' suspects of that time stay suspects.
+
+## Old texts
+
+A text that had been replaced, and was still finishing its instances, also forgot what it held back, since only the newest text counted as suspended. Now every version that a suspension stops keeps it.
+`SuspendedRuleTest.orWasChangedAndThenSuspended` failed before.
+
+**Left.** Removing or renaming a rule forgets what it holds back. The suspects stay.

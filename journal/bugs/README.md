@@ -394,7 +394,7 @@ read only by its author.
 | [N661](N661-refused-times-lose-their-error.md) | fixed | the times in a post with wrong parameters lost their error |
 | [N662](N662-delay-of-an-undeclared-type.md) | fixed | a delay that was stated before its type was declared was forgotten |
 | [N663](N663-successor-passes-an-unsent-spool.md) | fixed | a bridge's successor promised past the unsent spool of its predecessor |
-| [N664](N664-answers-tags-that-prove-nothing.md) | partly fixed | the tags in two kinds of answer proved nothing |
+| [N664](N664-answers-tags-that-prove-nothing.md) | fixed | the tags in two kinds of answer proved nothing |
 | [N665](N665-gap-reaches-back-twice-the-delay.md) | fixed | a failover's gap reached back twice `max_delay_ms`, and withdrew true violations |
 | [N666](N666-busy-port-hides-silence.md) | fixed | on a node with many HTTPS clients, a dead source held its rules for six times the source wait |
 | [N667](N667-bridge-repeats-an-event.md) | fixed | a bridge that relayed the same event at each start held its rules for ever |
@@ -710,8 +710,8 @@ read only by its author.
 | [N6751](N6751-handshakes-hold-every-rule.md) | fixed | a new backup's handshakes held every rule for seconds |
 | [N6752](N6752-slow-machines-skip-their-rehearsal.md) | fixed | the slowest machines skipped their rehearsal |
 | [N6902](N6902-alerts-are-late-after-a-fast-fill.md) | open | alerts are late after a fast fill to 200M instances |
+| [N6957](N6957-newcomer-turned-away-is-late.md) | fixed | a source that connected beside a slow link was turned away, and then was late |
 | [N6956](N6956-twins-differ-during-the-upgrade.md) | fixed | twins of two releases differ, and a failure across an edit of a rule with a look-up has no verdict |
-| [N6957](N6957-newcomer-turned-away-is-late.md) | open | a source that connected beside a slow link was turned away, and then was late |
 | [N6958](N6958-posts-behind-lost-packets-swap.md) | fixed | posts without times waited behind lost packets, and gave false violations |
 | [N7001](N7001-a-kill-takes-longer-than-in-0.3.0.md) | fixed | a node's kill held events for seconds |
 | [N7010](N7010-a-backlog-suspends-a-sound-rule.md) | fixed | a backlog suspended a sound rule |
@@ -749,6 +749,8 @@ read only by its author.
 | [N8500](N8500-a-gap-counts-as-the-first-event.md) | fixed | a gap counted as a rule's first event, and ended its past early |
 | [N8501](N8501-waits-that-covered-too-little.md) | fixed | a client's stated wait did not cover all that was queued behind it |
 | [N8502](N8502-a-barred-line-is-called-a-gap.md) | fixed | a wrong line of a type that the token lacks was called a gap, and made none |
+| [N8503](N8503-a-lapse-voids-the-watch-for-slews.md) | fixed | sources that died in an outage became `clock` gaps, if their adopter once stood still |
+| [N8504](N8504-a-lost-lock-in-another-namespace.md) | fixed | a live Java process in another container was adopted once it had read its own lock |
 | [N7501](N7501-node-behind-on-rules-refuses.md) | fixed | a node that was behind on the rules refused a right post, with no gap |
 | [N7502](N7502-drain-blinds-posted-types.md) | fixed | a planned drain was a gap of 17 s for posted types |
 | [N7503](N7503-stuttering-node-stops-posted-rules.md) | fixed | one node that kept stalling stopped every rule on a posted type |
@@ -774,6 +776,11 @@ read only by its author.
 | [N8604](N8604-three-rules-get-fewer-pages.md) | fixed | with three or more rules in one notification, each got fewer than 10 alerts from PagerDuty |
 | [N8605](N8605-a-paused-courier-opens-pages-again.md) | fixed | a courier that had been paused opened resolved alerts in PagerDuty again, for good |
 | [N8606](N8606-a-node-with-no-leader-ends-anothers-trouble.md) | fixed | a node with no leader resolved the alert of a trouble that lasted |
+| [N8607](N8607-a-restart-finishes-a-live-log.md) | fixed | after a restart, the agent took a quiet log for finished though its writer had it open |
+| [N8608](N8608-a-log-that-is-appended-to-its-rotated-file.md) | fixed | a log that was appended to its rotated file counted twice |
+| [N8609](N8609-a-backtest-counts-events-twice.md) | fixed | a backtest with a hole counted events twice |
+| [N8610](N8610-a-lost-copy-of-kept-events-is-never-made-again.md) | fixed | a copy of kept events that was lost with its disk was never made again |
+| [N8611](N8611-endings-ignore-incarnations.md) | fixed | within one instant, endings ordered sources of one name otherwise than the trace |
 | [N7700](N7700-retry-counts-part-of-a-record-twice.md) | fixed | an OpenTelemetry retry counted part of a record twice |
 | [N7701](N7701-live-spool-is-adopted.md) | fixed | a live Java emitter's spool was adopted once its lock was deleted |
 | [N7702](N7702-live-hosts-retires-too-much.md) | fixed | `sources retire --live-hosts` retired bridges, and sources of listed places |
@@ -786,7 +793,7 @@ read only by its author.
 | [N7802](N7802-two-rules-fill-the-memory.md) | fixed | two rules that filled the memory together stopped intake for good |
 | [N7803](N7803-a-dismissal-waits-behind-the-backlog.md) | partly fixed | a dismissal that would free memory waits behind the backlog |
 | [N7804](N7804-the-heaps-bounds-do-not-add-up.md) | open | the bounds on a node's queues add up to more than its heap |
-| [N8000](N8000-a-long-stall-doubles-the-bounds.md) | partly fixed | after a long stall the nodes' own error doubled the bounds, and made gaps |
+| [N8000](N8000-a-long-stall-doubles-the-bounds.md) | fixed | after a long stall the nodes' own error doubled the bounds, and made gaps |
 | [N8001](N8001-a-storm-of-questions-for-the-time.md) | fixed | after a stall, every source asked for the time a hundred times a second |
 | [N8002](N8002-sources-are-overdue-as-they-return.md) | fixed | after a stall, a source that was a moment slower than the rest was overdue |
 | [N8003](N8003-rounds-of-credit-wait-for-readings.md) | fixed | rounds of credit waited for a few sources' readings of the clock |
@@ -873,3 +880,7 @@ read only by its author.
 | [N8152](N8152-pages-with-mixed-deadlines-are-read-in-every-pass.md) | partly fixed | pages with rows of many ages are read whole in every pass |
 | [N7952](N7952-a-withdrawal-without-evidence-for-a-newcomer.md) | fixed | a violation is withdrawn for a newcomer's late event, and nothing in the run fits |
 | [N8550](N8550-racing-sums-near-a-limit-cost-their-square.md) | fixed | racing sums near a limit cost their square, and the rule was suspended |
+| [N8551](N8551-wrong-times-told-late-withdrew-nothing.md) | fixed | wrong times that were told late left a false violation standing |
+| [N8552](N8552-an-early-violation-had-no-sequence.md) | fixed | a violation that the scout reported stayed open, if it was resolved in the same instant |
+| [N8553](N8553-a-full-disk-kept-tiles-from-being-tended.md) | fixed | on a full disk, tiles were neither mended nor folded |
+| [N8554](N8554-an-unsieved-pass-handed-over-all-at-once.md) | fixed | in a pass that was not sieved, all of a parent's children left the rings in one turn |
