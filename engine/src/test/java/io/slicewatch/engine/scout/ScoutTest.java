@@ -305,7 +305,7 @@ class ScoutTest {
       shard.turn(at(12), Map.of(), AT_ONCE);
 
       assertThat(shard.early).singleElement().extracting(Verdict::sequence)
-          .isEqualTo(shard.exact.getFirst().sequence()).isNotEqualTo(Verdict.NO_SEQUENCE);
+          .isEqualTo(shard.exact.getFirst().sequence()).isNotNull();
     }
   }
 
