@@ -12,7 +12,7 @@ It had picked a lane at random, and its hello very likely waited in the slow lin
 
 Delaying all that reaches the node by 1.5 s did not show it in the simulator, in two tries. The lane's own commits are then as slow as a hello. A real connection needs several round trips first, so the test delays only the newcomers.
 
-**Fix.** A new source that has events asks its lane for the time, which is told at once. With no answer after 80 ms, it begins an ordinary move to a lane on another node (`SecondChoice`). Its first lane has had no record, so it changes over as soon as the
+**Fix.** A new source that has events, and no welcome after 30 ms, asks its lane for the time, which is told at once. With no answer after 60 ms more, it begins an ordinary move to a lane on another node (`SecondChoice`). Its first lane has had no record, so it changes over as soon as the
 second has welcomed it, and closes its visit to the first whenever that answers. If the first answers sooner, it stays. The spool names both lanes throughout, so an adopter can finish either. There is no new message, and lanes of 0.4.0 do their part.
 
 | Option that lost | Why |
@@ -23,8 +23,10 @@ second has welcomed it, and closes its visit to the first whenever that answers.
 
 **A wrong guess.** Trying another lane was first ruled out, since one source must never be open on two. But a move already does that safely, with a visit to each.
 
-**Test.** `LateNewcomersTest.oneWhoseHelloWaitsInASlowLinkOfTheClusterIsNotLate`. It now also demands that no lane goes on waiting for a source that has left it.
+At first it asked with its hello. That question then held up the reading for its first frame until the next tick, and `StrayEventsTest` failed.
 
-**Cost.** One more connection, for a source that emits before it is watched and whose lane is over 80 ms away. It tries once, and only while its first event is under 0.5 s old.
+**Test.** `LateNewcomersTest.oneWhoseHelloWaitsInASlowLinkOfTheClusterIsNotLate`. It now also demands that no lane goes on waiting for a source that has left it. `itsEventCountsOnceWheneverItEndsOnItsWay` closes or kills it at each step.
+
+**Cost.** One more connection, for a source that emits before it is watched and whose lane is over 60 ms away. It tries once, and only while its first event is under 0.5 s old.
 
 **Left.** A bridge must use the lane of its name. And a source whose own link is slow reaches no lane in time, as the manual says.

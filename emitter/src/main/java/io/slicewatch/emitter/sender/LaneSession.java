@@ -207,7 +207,7 @@ public final class LaneSession extends HandleOwner {
     if (visits.otherLane() != Spool.NO_LANE) {
       visitOtherLane(false);
     } else if (ring != null && outbox.needsReadings() && !spool.kind().hasHomeLane()) {
-      new SecondChoice(sender, this, outbox, this::approach).look();
+      new SecondChoice(sender, this, outbox, this::approach).lookSoon();
     }
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * one with old events, so the crowd that follows an outage makes no more connections.
  */
 final class SecondChoice {
-  private static final long LOOK_EVERY_NS = 40_000_000;
+  private static final long LOOK_EVERY_NS = 30_000_000;
 
   /** A lane tells the time at once, where a welcome waits for its disks. */
   private static final long PATIENCE_NS = 2 * LOOK_EVERY_NS;
@@ -35,8 +35,12 @@ final class SecondChoice {
     this.moveTo = moveTo;
   }
 
-  /** Call this once the source has a lane. */
-  void look() {
+  /** Call this once the source has a lane. One that is welcomed promptly asks nothing more. */
+  void lookSoon() {
+    sender.schedule(LOOK_EVERY_NS, this::look);
+  }
+
+  private void look() {
     LaneConnection lane = session.connection;
     if (lane == null || session.welcomed().isDone() || ++looks > MOST_LOOKS) {
       return;
@@ -57,6 +61,6 @@ final class SecondChoice {
         return;
       }
     }
-    sender.schedule(LOOK_EVERY_NS, this::look);
+    lookSoon();
   }
 }

@@ -12,6 +12,7 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -97,6 +98,39 @@ class LateNewcomersTest extends ClusterScenario {
     assertThat(gaps()).noneMatch(gap -> gap.cause().equals("late"));
     run(40_000);
     assertThat(gaps()).as("no lane that it left waits for it").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 91, 92, 93, 95, 100, 110, 130, 160, 220, 230, 260, 400})
+  void itsEventCountsOnceWheneverItEndsOnItsWay(int afterMs) {
+    connect("first", "capture");
+    int slow = cluster.map().lanes().getFirst().primary().node();
+    List<Application> newcomers = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      Application holds =
+          new Application(
+              cluster, "new" + i, List.of(RuleSet.compile(RULES).event("hold")), 1 << 20, 100);
+      world.network().cut(holds.host().id(), slow);
+      holds.emit("hold", Map.of("hold", "h" + i));
+      newcomers.add(holds);
+    }
+    run(afterMs);
+    newcomers.forEach(Application::close);
+    newcomers.subList(0, 6).forEach(Application::kill);
+    newcomers.subList(0, 6).forEach(Application::boot);
+    run(1_500);
+    world.network().healAll();
+    run(45_000);
+
+    assertThat(newcomers).allMatch(Application::isFinished);
+    assertThat(gaps()).allMatch(gap -> gap.cause().equals("late"));
+    assertThat(subscriber.violations())
+        .map(violation -> violation.binding().get("hold"))
+        .as("those that only close are in time")
+        .doesNotHaveDuplicates()
+        .contains("h6", "h7", "h8", "h9", "h10", "h11");
+    assertThat(subscriber.verdicts().stream().filter(each -> each.isViolation() || each.suspect()))
+        .hasSize(12);
   }
 
   private Application captureUnheard(String hold) {
