@@ -56,6 +56,8 @@ public interface Chore {
 
   /** Does this, and then makes and does another. */
   default Chore then(Supplier<Chore> next) {
-    return equals(DONE) ? next.get() : inOrder(List.<Supplier<Chore>>of(() -> this, next).iterator());
+    return equals(DONE)
+        ? next.get()
+        : inOrder(List.<Supplier<Chore>>of(() -> this, next).iterator());
   }
 }

@@ -1,11 +1,5 @@
 package io.slicewatch.engine;
 
-import java.util.function.Supplier;
-
-import java.util.Optional;
-
-import java.util.Collections;
-
 import static io.slicewatch.engine.memory.Slabs.BLOCK_BYTES;
 
 import io.slicewatch.engine.memory.Memory;
@@ -19,10 +13,12 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -134,7 +130,8 @@ public final class Pile {
   }
 
   /**
-   * Shows an editor each record from a time on, and perhaps earlier ones. The order may change. Nothing else may change the pile until that is done.
+   * Shows an editor each record from a time on, and perhaps earlier ones. The order may change.
+   * Nothing else may change the pile until that is done.
    *
    * @param editor gives back the same array, another in its place, or null to remove it
    * @param raisedNs the time that a record has at least once it is replaced
@@ -147,10 +144,16 @@ public final class Pile {
           Bundle bundle = bundles.getFirst();
           boolean isOpen = bundle.equals(wasOpen);
           List<byte[]> records =
-              bundle.latestNs >= fromNs || isOpen ? recordsOf(bundle.read(bundle.length)) : List.of();
+              bundle.latestNs >= fromNs || isOpen
+                  ? recordsOf(bundle.read(bundle.length))
+                  : List.of();
           List<byte[]> edited = new ArrayList<>();
-          return Chore.over(records.iterator(), record -> Optional.ofNullable(editor.apply(record)).ifPresent(edited::add))
-              .then(Chore.atOnce(() -> replaceFirst(edited.equals(records) && !isOpen ? null : edited, raisedNs)));
+          return Chore.over(
+                  records.iterator(),
+                  record -> Optional.ofNullable(editor.apply(record)).ifPresent(edited::add))
+              .then(
+                  Chore.atOnce(() ->
+                      replaceFirst(edited.equals(records) && !isOpen ? null : edited, raisedNs)));
         };
     return Chore.inOrder(Collections.nCopies(bundles.size(), editFirst).iterator());
   }

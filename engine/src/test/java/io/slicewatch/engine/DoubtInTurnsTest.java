@@ -1,18 +1,13 @@
 package io.slicewatch.engine;
 
-import io.slicewatch.engine.gaps.GapNotice;
-
-import io.slicewatch.engine.gaps.Gap;
-
-import java.util.List;
-
-import java.util.BitSet;
-
 import static io.slicewatch.engine.EngineDriver.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.reference.TraceEvent;
-import io.slicewatch.testing.KnownBug;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -81,13 +76,15 @@ class DoubtInTurnsTest {
     try (EngineDriver driver = inDoubt()) {
       GapNotice dismissal = new GapNotice.Dismissed(3 * SECOND + 1, Gap.ALL);
 
-      assertThat(turnsOf(driver, () -> driver.engine.apply(dismissal, FIRST_RULE))).isGreaterThan(HOLDS / 4);
+      assertThat(turnsOf(driver, () -> driver.engine.apply(dismissal, FIRST_RULE)))
+          .isGreaterThan(HOLDS / 4);
     }
   }
 
   @Test
   void andTheReleaseOfWhatASilenceHeldBack() {
-    try (EngineDriver driver = new EngineDriver(RULE.replace("after 10s", "on hold -> done after 10s"))) {
+    try (EngineDriver driver =
+        new EngineDriver(RULE.replace("after 10s", "on hold -> done after 10s"))) {
       emitHolds(driver);
       driver.emit(2 * SECOND, "close", "account", "a");
       driver.flush();
@@ -97,12 +94,15 @@ class DoubtInTurnsTest {
       assertThat(driver.verdicts).noneMatch(Verdict::isViolation);
       GapNotice end = new GapNotice.Ended(21 * SECOND, 1, 21 * SECOND, true);
 
-      assertThat(turnsOf(driver, () -> driver.engine.apply(end, FIRST_RULE))).isGreaterThan(HOLDS / 4);
+      assertThat(turnsOf(driver, () -> driver.engine.apply(end, FIRST_RULE)))
+          .isGreaterThan(HOLDS / 4);
       assertThat(driver.verdicts).filteredOn(Verdict::isViolation).hasSize(HOLDS);
     }
   }
 
-  /** The organisation's event must first rewrite the holds that the account's has moved together. */
+  /**
+   * The organisation's event must first rewrite the holds that the account's has moved together.
+   */
   @Test
   void andTheEventOfASecondKindOfParent() {
     String rule =
@@ -161,7 +161,7 @@ class DoubtInTurnsTest {
 
   private static EngineDriver afterOneTurn(long untilNs, Input.Event... closes) {
     EngineDriver driver = new EngineDriver(RULE);
- emitHolds(driver);
+    emitHolds(driver);
     driver.flush();
     for (Input.Event close : closes) {
       driver.queue(close, driver.engine.program().latestType("close"));

@@ -68,12 +68,13 @@ final class PileTest {
   void anEditSkipsOldBundles() {
     List<Integer> shown = new ArrayList<>();
     pile.edit(
-        RECORDS - 500,
-        0,
-        record -> {
-          shown.add(number(record));
-          return record;
-        }).finish();
+            RECORDS - 500,
+            0,
+            record -> {
+              shown.add(number(record));
+              return record;
+            })
+        .finish();
 
     assertThat(shown).hasSizeLessThan(1_000).contains(RECORDS - 500, RECORDS - 1);
     assertThat(numbers(pile.copy())).hasSize(RECORDS);

@@ -8,8 +8,8 @@ import java.util.Set;
 
 /**
  * Tells whether a rule's new text can take over what the old one has kept to look up. Without that
- * it would not see an event whose match is from before the edit, and the old text starts no instance
- * for one.
+ * it would not see an event whose match is from before the edit, and the old text starts no
+ * instance for one.
  */
 public final class InheritedLookups {
   private InheritedLookups() {}

@@ -1,10 +1,9 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.rules.InheritedLookups;
-
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.rules.HandoverSteps;
+import io.slicewatch.rules.InheritedLookups;
 import io.slicewatch.rules.LongerTotals;
 import io.slicewatch.rules.LostKeys;
 import io.slicewatch.rules.RepeatingTimers;

@@ -26,7 +26,8 @@ public record DiskRoom(long freeBytes, long passingBytes, long grownBytes) {
 
   private static final long BACKLOG_LEAVES_BYTES = 2L << 30;
   private static final long EVENTS_LEAVE_BYTES = 256L << 20;
-  private static final long TILES_LEAVE_BYTES = EVENTS_LEAVE_BYTES + TileFiles.FOLDS_OVERDRAFT_BYTES;
+  private static final long TILES_LEAVE_BYTES =
+      EVENTS_LEAVE_BYTES + TileFiles.FOLDS_OVERDRAFT_BYTES;
   private static final long REPAIRS_LEAVE_BYTES = 128L << 20;
 
   /** Below this, new verdicts push out old ones even within their share. */

@@ -1,10 +1,9 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.rules.program.RuleVersion;
-
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RoutedType;
+import io.slicewatch.rules.program.RuleVersion;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;

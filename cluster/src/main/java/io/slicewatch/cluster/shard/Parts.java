@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.rules.program.AppliedRules;
-
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.TileCarriage;
@@ -10,6 +8,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Crowds;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.sieve.Sieve;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
@@ -153,10 +152,13 @@ final class Parts {
       return Long.MAX_VALUE;
     }
     long latestNs = engines.stream().mapToLong(engine -> engine.cutNs(rule)).max().orElseThrow();
-    // An earlier release may have let an heir start first, and the other parts must catch up with it.
+    // An earlier release may have let an heir start first, and the other parts must catch up with
+    // it.
     RuleVersion version = site.program().rule(rule);
     long editNs = version.drainFromNs();
-    return version.heir() != RuleVersion.NONE && limitNs(version.heir()) >= editNs && editNs != AppliedRules.PENDING
+    return version.heir() != RuleVersion.NONE
+            && limitNs(version.heir()) >= editNs
+            && editNs != AppliedRules.PENDING
         ? Math.max(latestNs, editNs)
         : latestNs;
   }

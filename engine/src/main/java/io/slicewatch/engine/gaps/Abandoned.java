@@ -1,10 +1,9 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Chore;
-
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Chore;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.Timer;
 import java.util.List;

@@ -366,10 +366,13 @@ final class Edges {
 
   private void blurUnder(Binding binding, long timeNs, Cause cause, Case.TimerListener listener) {
     cases.openMatching(binding, timeNs, 0, true, listener).finish();
-    cases.opened.drain((_, doubt) -> {
-      doubt.blur(binding.mask(), cause);
-      cases.keep(doubt, timeNs);
-    }).finish();
+    cases
+        .opened
+        .drain((_, doubt) -> {
+          doubt.blur(binding.mask(), cause);
+          cases.keep(doubt, timeNs);
+        })
+        .finish();
   }
 
   /** The hidden events that may have touched a binding by a time, if any may. */

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.Collection;
-
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Times;
@@ -11,6 +9,7 @@ import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -75,7 +74,10 @@ final class Ledger {
     notices.removeIf(notice -> !(notice instanceof Dismissed) && over.contains(notice.gapId()));
   }
 
-  /** Forgets the dismissals that cover no more than a later one has long done, and lists the {@link #old}. */
+  /**
+   * Forgets the dismissals that cover no more than a later one has long done, and lists the {@link
+   * #old}.
+   */
   private void forgetRepeatedDismissals(long passedNs) {
     Set<Long> gapIds =
         notices.stream()
@@ -89,7 +91,8 @@ final class Ledger {
       boolean isOfAll = word.gapId() == Gap.ALL;
       if (isOfAll
           ? word.loggedNs() <= coveredNs
-          : !gapIds.contains(word.gapId()) && (word.atNs() <= coveredNs || !dismissedLater.add(word.gapId()))) {
+          : !gapIds.contains(word.gapId())
+              && (word.atNs() <= coveredNs || !dismissedLater.add(word.gapId()))) {
         remove(word);
       } else if (isOfAll) {
         coveredNs = Math.max(coveredNs, word.throughNs(word.lagging().keySet()));

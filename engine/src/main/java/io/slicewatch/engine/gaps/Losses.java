@@ -1,10 +1,9 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Chore;
-
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Chore;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.RaceFacts;
 import io.slicewatch.engine.VerdictId;
@@ -234,7 +233,8 @@ final class Losses {
       taker.accept(cases.peek(binding, event.timeNs(), event.errorNs()));
       return;
     }
-    cases.chores.add(() -> cases.openMatching(binding, event.timeNs(), event.errorNs(), true, judge));
+    cases.chores.add(
+        () -> cases.openMatching(binding, event.timeNs(), event.errorNs(), true, judge));
     cases.chores.add(Chore.atOnce(() -> openRacedAndPin(event, pins)));
     cases.chores.add(() -> cases.opened.drain((_, doubt) -> taker.accept(doubt)));
   }

@@ -1,9 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.function.Consumer;
-
-import io.slicewatch.engine.Chore;
-
 import static io.slicewatch.engine.gaps.Step.TIMER;
 
 import io.slicewatch.engine.Binding;
@@ -15,6 +11,7 @@ import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,9 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Chore;
-
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Chore;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instances;
 import io.slicewatch.rules.program.Timer;
@@ -194,7 +193,8 @@ final class Marks {
 
   /** Puts off the expiry, and so the limit, of each mark that is live when timers get longer. */
   void prolong(long nowNs, long byNs) {
-    map.walkChosen((_, bytes) -> expiryNs(bytes) >= nowNs, binding -> prolong(binding, byNs)).finish();
+    map.walkChosen((_, bytes) -> expiryNs(bytes) >= nowNs, binding -> prolong(binding, byNs))
+        .finish();
   }
 
   private void prolong(Binding binding, long byNs) {

@@ -92,16 +92,17 @@ public final class Rehearsal {
             last.from().equals(shape.version.stateName(0)));
     evidence.add(last.withVariables(shown));
     return new Verdict(
-        occasion.id(Verdict.Kind.VIOLATION, binding),
-        Verdict.Kind.VIOLATION,
-        Verdicts.rule(engine.program(), shape.version, timeNs),
-        binding.toMap(shape.version),
-        timeNs,
-        timeNs,
-        Ruling.on(outcome, true, _ -> false).message(),
-        List.copyOf(evidence),
-        "",
-        List.of()).withSequence(occasion.sequence());
+            occasion.id(Verdict.Kind.VIOLATION, binding),
+            Verdict.Kind.VIOLATION,
+            Verdicts.rule(engine.program(), shape.version, timeNs),
+            binding.toMap(shape.version),
+            timeNs,
+            timeNs,
+            Ruling.on(outcome, true, _ -> false).message(),
+            List.copyOf(evidence),
+            "",
+            List.of())
+        .withSequence(occasion.sequence());
   }
 
   /**

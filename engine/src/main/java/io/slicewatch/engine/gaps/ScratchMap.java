@@ -1,10 +1,9 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Chore;
-
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Chore;
 import io.slicewatch.rules.program.Program;
 import java.util.Map;
 import java.util.Objects;

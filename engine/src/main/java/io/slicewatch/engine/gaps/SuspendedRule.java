@@ -9,7 +9,8 @@ import java.util.function.Predicate;
 
 /**
  * A version that has been suspended while gaps held back some of its violations. It has no
- * instances, and hears only the news about its past that releases or cancels those. Look-ups forget their matches at the stop, so with them each late event comes as a gap with unknown keys.
+ * instances, and hears only the news about its past that releases or cancels those. Look-ups forget
+ * their matches at the stop, so with them each late event comes as a gap with unknown keys.
  */
 record SuspendedRule(Tracker tracker) {
   static boolean keepsHeldBack(RuleVersion rule) {

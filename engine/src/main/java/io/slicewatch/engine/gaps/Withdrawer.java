@@ -1,13 +1,11 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.rules.ast.Dates;
-
-import io.slicewatch.engine.Evidence;
-
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Verdicts;
+import io.slicewatch.rules.ast.Dates;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
@@ -92,7 +90,8 @@ public final class Withdrawer {
     for (LateNews news : verdict.isViolation() ? earlier : List.<LateNews>of()) {
       if (verdict.decidedNs() <= news.stretch().atNs()
           && news.stretch().untilNs() >= rule.fromNs()
-          && (couldHaveMoved(rule, verdict, news.own()) || isPossible(AvertingSearch.of(rule, verdict, news, mayHaveFailedBefore))
+          && (couldHaveMoved(rule, verdict, news.own())
+              || isPossible(AvertingSearch.of(rule, verdict, news, mayHaveFailedBefore))
               || indirect.couldSpare(rule, news.stretch(), verdict.timeNs()))) {
         String why = Explanations.withdrawal(news.own());
         Verdict withdrawal = Verdicts.withdrawal(verdict, why, List.of());
@@ -105,7 +104,8 @@ public final class Withdrawer {
   }
 
   /** Whether a gap puts in doubt the times of the very steps that led to a violation. */
-  private static boolean couldHaveMoved(RuleVersion rule, Verdict violation, GapNotice.Stretch news) {
+  private static boolean couldHaveMoved(
+      RuleVersion rule, Verdict violation, GapNotice.Stretch news) {
     Gap gap = news.gap();
     if (gap.reason() != Gap.Reason.CLOCK) {
       return false;
@@ -113,8 +113,12 @@ public final class Withdrawer {
       return Dates.isTimeReadBy(rule.written());
     }
     return violation.evidence().stream()
-        .anyMatch(step -> step instanceof Evidence.Event event && event.source().equals(gap.source())
-            && gap.types().contains(event.event()) && gap.fromNs() <= event.timeNs() && event.timeNs() <= news.untilNs());
+        .anyMatch(step ->
+            step instanceof Evidence.Event event
+                && event.source().equals(gap.source())
+                && gap.types().contains(event.event())
+                && gap.fromNs() <= event.timeNs()
+                && event.timeNs() <= news.untilNs());
   }
 
   /** Returns the news of events in a verdict's slice and no later than it, oldest first. */

@@ -268,7 +268,8 @@ final class KeyOrigins implements OpenEntries.Opened {
   /** The origins from before a time that an event from then on can match. This changes nothing. */
   List<Origin> matchableFrom(long timeNs) {
     KeyOrigins then = rewound();
-    while (then.passed < coming.size() && coming.get(then.passed).origin.time().stampNs() < timeNs) {
+    while (then.passed < coming.size()
+        && coming.get(then.passed).origin.time().stampNs() < timeNs) {
       then.passNext();
     }
     then.forget(timeNs);

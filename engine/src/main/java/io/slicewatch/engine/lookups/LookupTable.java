@@ -1,7 +1,5 @@
 package io.slicewatch.engine.lookups;
 
-import java.util.function.Consumer;
-
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Times;
@@ -15,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +44,6 @@ final class LookupTable {
 
   /** If an origin's keys are looked up themselves, how far back that can reach. Otherwise 0. */
   private final long keysReachNs;
-
 
   /** Holds the origins whose keys are unknown. */
   private final Binding anyKey;
@@ -250,7 +248,10 @@ final class LookupTable {
     open.close(origins -> origins.save(map, untilNs, scratch));
   }
 
-  /** Takes the origins that an older text's table had at an edit. Call it before that one's {@link #save}. */
+  /**
+   * Takes the origins that an older text's table had at an edit. Call it before that one's {@link
+   * #save}.
+   */
   void inherit(LookupTable old, long editNs, Runnable relief) {
     int[] cells = lookup.taken().stream().mapToInt(old.lookup.taken()::indexOf).toArray();
     Consumer<KeyOrigins> taker =
@@ -261,7 +262,9 @@ final class LookupTable {
               .replace(origins, map, scratch);
           relief.run();
         };
-    old.map.walkChosen((key, _) -> key.mask() == old.index, key -> taker.accept(old.open.peek(key))).finish();
+    old.map
+        .walkChosen((key, _) -> key.mask() == old.index, key -> taker.accept(old.open.peek(key)))
+        .finish();
     old.open.forEach(taker);
   }
 

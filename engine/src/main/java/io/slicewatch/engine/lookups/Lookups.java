@@ -117,7 +117,8 @@ public final class Lookups implements Lookahead {
   }
 
   private RuleLookups of(int rule) {
-    return byRule.computeIfAbsent(rule, _ -> new RuleLookups(engine, gaps, rule, room, sink, this::of));
+    return byRule.computeIfAbsent(
+        rule, _ -> new RuleLookups(engine, gaps, rule, room, sink, this::of));
   }
 
   /** Those of some rules that are here, and have started by a time. */

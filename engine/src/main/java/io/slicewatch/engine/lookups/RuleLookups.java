@@ -1,11 +1,5 @@
 package io.slicewatch.engine.lookups;
 
-import io.slicewatch.rules.program.RuleVersion;
-
-import io.slicewatch.rules.InheritedLookups;
-
-import java.util.function.IntFunction;
-
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
@@ -21,16 +15,19 @@ import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.gaps.SpillingMap;
+import io.slicewatch.rules.InheritedLookups;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +74,13 @@ final class RuleLookups {
   private boolean hasHandedOver;
 
   /** {@code ofRule} gives another version's look-ups. */
-  RuleLookups(EngineCore engine, Doubts gapDoubts, int rule, Room room, StepDigests sink, IntFunction<RuleLookups> ofRule) {
+  RuleLookups(
+      EngineCore engine,
+      Doubts gapDoubts,
+      int rule,
+      Room room,
+      StepDigests sink,
+      IntFunction<RuleLookups> ofRule) {
     Rule text = engine.program().rule(rule).written();
     this.engine = engine;
     this.gapDoubts = gapDoubts;
@@ -217,7 +220,8 @@ final class RuleLookups {
       return;
     }
     hasHandedOver = true;
-    if (Math.max(engine.cutNs(rule), engine.cutNs(old.heir())) < editNs && editNs <= old.untilNs()) {
+    if (Math.max(engine.cutNs(rule), engine.cutNs(old.heir())) < editNs
+        && editNs <= old.untilNs()) {
       RuleLookups heir = ofRule.apply(old.heir());
       Rule next = engine.program().rule(heir.rule).written();
       for (LookupTable table : heir.tables) {

@@ -24,7 +24,9 @@ public interface TileFiles {
   /** It is 0 if there is no such file. */
   long size(long name);
 
-  /** Whether so many more bytes, or fewer, would leave enough of the disk to logs and checkpoints. */
+  /**
+   * Whether so many more bytes, or fewer, would leave enough of the disk to logs and checkpoints.
+   */
   boolean hasRoom(long bytes);
 
   /** Writes to a file, creating it if needed. Returns false if the disk is full. */

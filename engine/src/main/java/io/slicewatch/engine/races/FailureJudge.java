@@ -97,9 +97,10 @@ final class FailureJudge {
     if (crossing != null) {
       races.crossings.put(binding, crossing.toBytes(), crossing.latestNs() + 2 * RACE_NS);
     }
-    boolean isUnsure = !ruling.stands()
-        || slice.margins.mayMeetOverflow(index, met)
-        || readsForgottenState(commutation, match);
+    boolean isUnsure =
+        !ruling.stands()
+            || slice.margins.mayMeetOverflow(index, met)
+            || readsForgottenState(commutation, match);
     engine.spend(races.rule().index(), slice.margins.looks - looks);
     return isUnsure;
   }

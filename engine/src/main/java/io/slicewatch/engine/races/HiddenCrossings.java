@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * events first tries to <em>clear</em> many sums together. That changes no answer.
  */
 final class HiddenCrossings {
-  /** A look that fails is made again, and then reaches this many times less far past the first sum's race. */
+  /**
+   * A look that fails is made again, and then reaches this many times less far past the first sum's
+   * race.
+   */
   private static final int SHRINKING = 6;
 
   private static final int MOST_LOOKS = 4;
@@ -28,7 +31,10 @@ final class HiddenCrossings {
   private final Margins margins;
   private final List<SliceEvent> slice;
 
-  /** By a sum's index and the values that it meets, until when the spans of the cleared sums may last. */
+  /**
+   * By a sum's index and the values that it meets, until when the spans of the cleared sums may
+   * last.
+   */
   private final Map<List<Object>, Long> clearNs = new HashMap<>();
 
   /** After every look has failed, the next sums make none: one more of them at each failure. */
@@ -73,12 +79,15 @@ final class HiddenCrossings {
       Scenario next = margins.isNear(i, event) ? steps.asRows(after, slice.get(i)) : after;
       if (next.hasFailed() ? !next.own().resembles(after.own()) : !next.own().isLive()) {
         break;
-      } else if (!next.hasFailed() && margins.isNear(i, event) && margins.addsSomething(i, after.own())) {
+      } else if (!next.hasFailed()
+          && margins.isNear(i, event)
+          && margins.addsSomething(i, after.own())) {
         added.add(i);
         after = next;
       }
     }
-    return added.size() > 1 && margins.inSomeOrder(added, end, after.own(), _ -> false, Margins::fails);
+    return added.size() > 1
+        && margins.inSomeOrder(added, end, after.own(), _ -> false, Margins::fails);
   }
 
   /** Clears a sum that has left an instance, and the later ones whose spans end by the result. */
@@ -103,14 +112,20 @@ final class HiddenCrossings {
     }
   }
 
-  /** Whether each of some sums either fails in every order or in none. The instance has had the first. */
+  /**
+   * Whether each of some sums either fails in every order or in none. The instance has had the
+   * first.
+   */
   private boolean areAllFar(List<Integer> events, InstanceState met) {
     int first = events.getFirst();
     return !margins.inSomeOrder(
         events,
         first + 1,
         met,
-        i -> i > first && !slice.get(i).isLost() && Margins.fails(margins.line(slice.get(i), met, new long[0], 0)),
+        i ->
+            i > first
+                && !slice.get(i).isLost()
+                && Margins.fails(margins.line(slice.get(i), met, new long[0], 0)),
         line -> Margins.fails(line) || steps.frame.overflowed());
   }
 
@@ -121,7 +136,9 @@ final class HiddenCrossings {
   private boolean shareOneLimit(List<Integer> events, InstanceState met) {
     List<Integer> sums =
         events.stream()
-            .filter(i -> !slice.get(i).isLost() && steps.commutation.isSum(slice.get(i).trigger(), met.state()))
+            .filter(i ->
+                !slice.get(i).isLost()
+                    && steps.commutation.isSum(slice.get(i).trigger(), met.state()))
             .toList();
     try {
       Box all = Box.empty(steps.rule.variables().count());
@@ -136,7 +153,10 @@ final class HiddenCrossings {
     }
   }
 
-  /** Looks for that limit. Its figures are distances from an instance's total, in the way that the sums go. */
+  /**
+   * Looks for that limit. Its figures are distances from an instance's total, in the way that the
+   * sums go.
+   */
   private final class Limit {
     private final InstanceState met;
     private final int total;

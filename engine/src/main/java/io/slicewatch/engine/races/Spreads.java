@@ -14,7 +14,9 @@ final class Spreads {
   private final Margins margins;
   private final Variables declared;
 
-  /** By variable, the sizes of the amounts before each index added up, or null if that overflows. */
+  /**
+   * By variable, the sizes of the amounts before each index added up, or null if that overflows.
+   */
   private long @Nullable [][] sizesBefore;
 
   private int state = -1;
@@ -30,7 +32,10 @@ final class Spreads {
     this.declared = steps.rule.variables();
   }
 
-  /** How far the sums between two indexes can move each variable either way, with some slack, or null if that is not known. */
+  /**
+   * How far the sums between two indexes can move each variable either way, with some slack, or
+   * null if that is not known.
+   */
   @Nullable Box of(int from, int to, InstanceState met, long[] slack) {
     if (met.state() != state) {
       state = met.state();
@@ -52,7 +57,8 @@ final class Spreads {
     long[][] sizes = new long[declared.count()][count + 1];
     try {
       for (int i = 0; i < count; i++) {
-        long[] amounts = margins.addsSomething(i, met) ? margins.amounts(i, met) : new long[sizes.length];
+        long[] amounts =
+            margins.addsSomething(i, met) ? margins.amounts(i, met) : new long[sizes.length];
         for (int v = 0; v < sizes.length; v++) {
           sizes[v][i + 1] = Math.addExact(sizes[v][i], Math.absExact(amounts[v]));
         }
@@ -60,26 +66,35 @@ final class Spreads {
     } catch (ArithmeticException overflow) {
       return null;
     }
-    return Arrays.stream(sizes).allMatch(each -> each[count] < 1L << 60) && sizes.length <= Margins.MOST_TOTALS ? sizes : null;
+    return Arrays.stream(sizes).allMatch(each -> each[count] < 1L << 60)
+            && sizes.length <= Margins.MOST_TOTALS
+        ? sizes
+        : null;
   }
 
   /** Whether no event of the slice overflows on an instance, after any of the sums. */
   boolean areFarFromOverflow(InstanceState met) {
     int count = margins.slice.size();
     Box spread = of(0, count, met, new long[declared.count()]);
-    if (spread == null || met.variables() == null || IntStream.range(0, declared.count()).anyMatch(declared::isText)) {
+    if (spread == null
+        || met.variables() == null
+        || IntStream.range(0, declared.count()).anyMatch(declared::isText)) {
       return false;
     }
     long[] totals = margins.totals(met);
     if (!hasTriedTotals) {
       hasTriedTotals = true;
       Box twice = of(0, count, met, spread.high());
-      safeTotals = twice != null && margins.slice.stream().allMatch(event -> fits(event, met, twice)) ? totals : null;
+      safeTotals =
+          twice != null && margins.slice.stream().allMatch(event -> fits(event, met, twice))
+              ? totals
+              : null;
     }
     long[] safe = safeTotals;
     return safe != null
         && IntStream.range(0, safe.length)
-            .allMatch(v -> totals[v] >= safe[v] - spread.high()[v] && totals[v] <= safe[v] + spread.high()[v]);
+            .allMatch(v ->
+                totals[v] >= safe[v] - spread.high()[v] && totals[v] <= safe[v] + spread.high()[v]);
   }
 
   private boolean fits(SliceEvent event, InstanceState met, Box box) {

@@ -1,7 +1,6 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.Chore;
-
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -14,8 +13,8 @@ import java.util.function.IntPredicate;
  *
  * <p>Rules do not affect each other, so one may stop anywhere as long as it takes the same steps in
  * the same order in the end. It stops before an event, between two timers, or between two children
- * of a parent's event. It also stops between two bindings of a {@link Chore}. Only those last two leave anything behind but rows.
- * Work is counted and not timed, so a simulation repeats.
+ * of a parent's event. It also stops between two bindings of a {@link Chore}. Only those last two
+ * leave anything behind but rows. Work is counted and not timed, so a simulation repeats.
  */
 final class Interruptions {
   /** What a verdict costs, in steps. */

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.Chore;
-
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.windows.WindowStep;
@@ -127,7 +125,9 @@ final class MatchLoop {
       } else if (!fireBefore(run, events.timeNs(record), watched)) {
         return step;
       } else if (watched && run.unfinished == null) {
-        if (run.hasShownEvent || !run.rule.hasWindows() || applyToWindows(plan.route, block, events.event(record))) {
+        if (run.hasShownEvent
+            || !run.rule.hasWindows()
+            || applyToWindows(plan.route, block, events.event(record))) {
           applyWatched(block, plan, match);
         }
       } else {
@@ -176,7 +176,7 @@ final class MatchLoop {
     }
     run.hasShownEvent = run.doubts != null;
     if (!isLost && !run.hasShownEvent) {
-    stepper.applyWatched(plan, events, match);
+      stepper.applyWatched(plan, events, match);
     }
   }
 

@@ -24,9 +24,15 @@ final class ParentSteps {
    * Where a parent's event was interrupted: at a place in the listed members of a partial index.
    *
    * @param unlisted the first rows of the lists that are still to be added to those
-   * @param mover if those are another partial index's moved rows, which are being rewritten first, that index
+   * @param mover if those are another partial index's moved rows, which are being rewritten first,
+   *     that index
    */
-  record Unfinished(int partial, IntStack members, int next, Deque<Integer> unlisted, @Nullable PartialIndex mover) {}
+  record Unfinished(
+      int partial,
+      IntStack members,
+      int next,
+      Deque<Integer> unlisted,
+      @Nullable PartialIndex mover) {}
 
   /** What reading a page from disk costs, in steps. */
   private static final int STEPS_PER_READ = 128;
@@ -74,14 +80,22 @@ final class ParentSteps {
     }
     while (partial < partials.length && run.unfinished == null) {
       PartialIndex mover = stepPartial(partials[partial], keys, route);
-      partial = unlisted.isEmpty() && mover == null ? partial + 1 : visitListed(partials, partial, 0, route, mover);
+      partial =
+          unlisted.isEmpty() && mover == null
+              ? partial + 1
+              : visitListed(partials, partial, 0, route, mover);
     }
   }
 
-  /** Steps the listed children, or rewrites a mover's rows, and returns the partial index to go on with. */
-  private int visitListed(PartialIndex[] partials, int partial, int from, Route route, @Nullable PartialIndex mover) {
+  /**
+   * Steps the listed children, or rewrites a mover's rows, and returns the partial index to go on
+   * with.
+   */
+  private int visitListed(
+      PartialIndex[] partials, int partial, int from, Route route, @Nullable PartialIndex mover) {
     Table table = partials[partial].table;
-    IntConsumer step = mover == null ? ref -> stepMember(table, ref, route) : ref -> writeOutMove(table, ref);
+    IntConsumer step =
+        mover == null ? ref -> stepMember(table, ref, route) : ref -> writeOutMove(table, ref);
     for (int next = from; next < members.size() || !unlisted.isEmpty(); ) {
       if (interruptions.isDue(table.run)) {
         table.run.unfinished = new Unfinished(partial, members, next, unlisted, mover);
@@ -163,7 +177,11 @@ final class ParentSteps {
     }
   }
 
-  /** Steps or moves the rows of one table that contain the event's binding, or lists them. If another partial index's moved rows must be rewritten first, it lists those and returns that index. */
+  /**
+   * Steps or moves the rows of one table that contain the event's binding, or lists them. If
+   * another partial index's moved rows must be rewritten first, it lists those and returns that
+   * index.
+   */
   private @Nullable PartialIndex stepPartial(PartialIndex partial, BoundKeys keys, Route route) {
     int found = partial.find(keys);
     if (found != NONE && !RowStore.isTag(found)) {

@@ -1,15 +1,13 @@
 package io.slicewatch.engine.rows;
 
-import java.util.stream.IntStream;
-
-import io.slicewatch.engine.Chore;
-
 import static io.slicewatch.engine.rows.RowStore.NONE;
 
+import io.slicewatch.engine.Chore;
 import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.memory.Memory;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +97,9 @@ final class PartialIndex {
     return familySize * (1 + store.partialBytes / PARTIAL_BYTES_PER_STEP);
   }
 
-  /** Visits the first row of each list that {@link #find} found. The visitor must change nothing. */
+  /**
+   * Visits the first row of each list that {@link #find} found. The visitor must change nothing.
+   */
   void forEachList(int found, IntConsumer visitor) {
     if (!RowStore.isTag(found)) {
       visitor.accept(found);
@@ -120,7 +120,8 @@ final class PartialIndex {
 
   Chore walkFrom(int first, IntConsumer visitor) {
     return Chore.over(
-        IntStream.iterate(first, ref -> ref != NONE, ref -> next(store.address(ref))).iterator(), visitor::accept);
+        IntStream.iterate(first, ref -> ref != NONE, ref -> next(store.address(ref))).iterator(),
+        visitor::accept);
   }
 
   @Nullable Group movedGroup(long address) {

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.Chore;
-
 import io.slicewatch.engine.EventBlock;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
@@ -32,8 +30,8 @@ final class RestOfBlock implements BooleanSupplier {
   @Override
   public boolean getAsBoolean() {
     if (!loop.goOnWithDoubts(run)) {
- return false;
- } else if (next < block.size() && block.timeNs(next) >= run.untilNs) {
+      return false;
+    } else if (next < block.size() && block.timeNs(next) >= run.untilNs) {
       // The rule has been stopped early, before the event that it was in the middle of.
       run.unfinished = null;
       run.hasShownEvent = false;

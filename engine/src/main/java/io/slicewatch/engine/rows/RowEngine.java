@@ -1,16 +1,11 @@
 package io.slicewatch.engine.rows;
 
-import java.util.function.BooleanSupplier;
-
-import java.util.function.Supplier;
-
-import io.slicewatch.engine.Chore;
-
 import io.slicewatch.engine.AgeFilter;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Caveats;
+import io.slicewatch.engine.Chore;
 import io.slicewatch.engine.DueInstance;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Instance;
@@ -42,8 +37,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -208,9 +205,11 @@ public final class RowEngine implements Engine {
     for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
       int index = rule;
       Runnable telling = () -> lookups.notice(index, notice);
-      // Look-ups weigh their earlier events against gaps that a later notice would make them forget.
+      // Look-ups weigh their earlier events against gaps that a later notice would make them
+      // forget.
       boolean takesTurns = !program.rule(rule).hasLookups();
-      runInTurnsAt(rule, notice.atNs(), takesTurns ? () -> gaps().inTurns(telling) : Chore.atOnce(telling));
+      runInTurnsAt(
+          rule, notice.atNs(), takesTurns ? () -> gaps().inTurns(telling) : Chore.atOnce(telling));
     }
   }
 
@@ -222,7 +221,8 @@ public final class RowEngine implements Engine {
   private void runInTurnsAt(int rule, long timeNs, Supplier<Chore> action) {
     Chore earlierTimers = _ -> timeNs == BEGINNING || fireTimers(rule, timeNs - 1);
     Chore all = earlierTimers.then(action).then(Chore.atOnce(() -> watchedRules.ask(rule)));
-    BooleanSupplier goOn = () -> all.goOn(() -> runs[rule] == null || interruptions.mayReview(runs[rule]));
+    BooleanSupplier goOn =
+        () -> all.goOn(() -> runs[rule] == null || interruptions.mayReview(runs[rule]));
     if (interruptions.has(rule) || !goOn.getAsBoolean()) {
       interruptions.postpone(rule, goOn);
     }

@@ -1,10 +1,7 @@
 package io.slicewatch.engine.rows;
 
-import java.util.function.Supplier;
-
-import io.slicewatch.engine.Chore;
-
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Chore;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Instance;
@@ -29,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,7 +184,8 @@ final class RowInspector {
       if (partial != null) {
         partial.forEachList(
             partial.find(keys),
-            first -> lists.add(() -> partial.walkFrom(first, ref -> visitIfLive(table, ref, visitor))));
+            first ->
+                lists.add(() -> partial.walkFrom(first, ref -> visitIfLive(table, ref, visitor))));
       } else {
         table.shelves.forEach(page -> scan(page, keys, binding.mask(), visitor));
       }

@@ -1,7 +1,6 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.Chore;
-
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;

@@ -67,7 +67,8 @@ final class HandOvers {
   private boolean matching(Entrance entrance, long members, byte[] keys, int mostRows) {
     byte[] padded = Arrays.copyOf(keys, keys.length + Long.BYTES);
     if (!entrance.isWhole()) {
-      return rings.handOverChildren(entrance.family, members, entrance.mask, padded, 0, keys.length, mostRows);
+      return rings.handOverChildren(
+          entrance.family, members, entrance.mask, padded, 0, keys.length, mostRows);
     }
     long hash = 0;
     for (int at = 0; at < keys.length; at += Keys.length(keys, at)) {

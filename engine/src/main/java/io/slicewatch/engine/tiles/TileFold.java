@@ -1,7 +1,6 @@
 package io.slicewatch.engine.tiles;
 
 import io.slicewatch.engine.memory.TileFiles;
-
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -68,8 +68,11 @@ final class TileWriter {
   }
 
   /** Does the same, but for making it durable. */
-  static @Nullable Written writeUnsynced(TileFiles files, long name, TileBatch batch, long overdraftBytes) {
-    return files.hasRoom(2L * batch.bytes() - overdraftBytes) ? new TileWriter(files, name, batch).write() : null;
+  static @Nullable Written writeUnsynced(
+      TileFiles files, long name, TileBatch batch, long overdraftBytes) {
+    return files.hasRoom(2L * batch.bytes() - overdraftBytes)
+        ? new TileWriter(files, name, batch).write()
+        : null;
   }
 
   private @Nullable Written write() {

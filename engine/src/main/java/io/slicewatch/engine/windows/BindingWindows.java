@@ -1,13 +1,10 @@
 package io.slicewatch.engine.windows;
 
-import io.slicewatch.engine.gaps.GapNotice;
-
-import java.util.stream.LongStream;
-
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.rules.ast.Rule;
@@ -18,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**

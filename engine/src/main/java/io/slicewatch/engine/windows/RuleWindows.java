@@ -1,13 +1,8 @@
 package io.slicewatch.engine.windows;
 
-import java.util.function.LongConsumer;
-
-import java.util.function.LongPredicate;
-
-import io.slicewatch.engine.Chore;
-
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Chore;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
@@ -31,6 +26,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -333,7 +330,9 @@ final class RuleWindows {
           doubt.frozenNs == WindowDoubt.NO_TIME || id == doubt.freezingEventId ? id : 0;
       doubt.frozenNs = step.timeNs;
     }
-    if (doubt.wasLiveAtEdit && !step.isDropped && step.timeNs <= plan.version.windowsLingerUntilNs()) {
+    if (doubt.wasLiveAtEdit
+        && !step.isDropped
+        && step.timeNs <= plan.version.windowsLingerUntilNs()) {
       LingeringWindows.judge(engine, plan, step, block, event, sink);
     }
   }

@@ -1,15 +1,8 @@
 package io.slicewatch.engine.windows;
 
-import io.slicewatch.engine.gaps.RuleGaps;
-
-import java.util.function.LongConsumer;
-
-import java.util.function.LongPredicate;
-
-import io.slicewatch.engine.Chore;
-
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.Chore;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
@@ -18,6 +11,7 @@ import io.slicewatch.engine.StepDigests;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.engine.gaps.RuleShape;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.rules.program.Frame;
@@ -28,6 +22,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +130,8 @@ public final class Windows {
 
   /** Whether a replaced text still follows keys whose windows were in use at the edit. */
   public boolean lingers(int rule) {
-    return keys(rule) > 0 && engine.cutNs(rule) < engine.program().rule(rule).windowsLingerUntilNs();
+    return keys(rule) > 0
+        && engine.cutNs(rule) < engine.program().rule(rule).windowsLingerUntilNs();
   }
 
   /** Finds, among some gaps, those whose dismissal would still change a binding's doubt. */

@@ -1,26 +1,19 @@
 package io.slicewatch.engine.gaps;
 
-import org.junit.jupiter.params.provider.ValueSource;
-
-import org.junit.jupiter.params.ParameterizedTest;
-
-import io.slicewatch.reference.TraceEvent;
-
-import io.slicewatch.engine.Input;
-
-import io.slicewatch.engine.EngineDriver;
-
-import java.util.BitSet;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.EngineDriver;
+import io.slicewatch.engine.Input;
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
-import io.slicewatch.testing.KnownBug;
+import io.slicewatch.reference.TraceEvent;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A script dismisses gaps every minute, for a week. */
 class OldDismissalsTest {
@@ -65,7 +58,8 @@ class OldDismissalsTest {
     try (EngineDriver driver = new EngineDriver(TOTAL)) {
       dismissOthersEachMinute(driver);
 
-      assertThat(driver.engine.gaps().ledger.dismissalsBefore(Long.MAX_VALUE)).hasSizeBetween(60, 400);
+      assertThat(driver.engine.gaps().ledger.dismissalsBefore(Long.MAX_VALUE))
+          .hasSizeBetween(60, 400);
     }
   }
 
@@ -74,7 +68,8 @@ class OldDismissalsTest {
   void butOneThatAQuietKeysWindowHasYetToHearOfIsKept(boolean dismisses) {
     try (EngineDriver driver = new EngineDriver(TOTAL)) {
       TraceEvent refund = TraceEvent.of("pay", "app", 1, Map.of("id", "x", "n", -5L));
-      driver.queue(Input.Event.accepted(refund, 0).lost(), driver.engine.program().latestType("pay"));
+      driver.queue(
+          Input.Event.accepted(refund, 0).lost(), driver.engine.program().latestType("pay"));
       driver.advance(2);
       long gapId = Long.parseUnsignedLong(driver.verdicts.getFirst().gaps().getFirst().id(), 16);
       if (dismisses) {

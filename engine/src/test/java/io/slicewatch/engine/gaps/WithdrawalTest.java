@@ -76,7 +76,8 @@ class WithdrawalTest extends Scenarios {
   /** No further event could have averted these, but the two holds may have been further apart. */
   @ParameterizedTest
   @CsvSource({"cluster time, CLOCK, 1", "app, CLOCK, 1", "other, CLOCK, 0", "app, SILENT, 0"})
-  void wrongTimesThatAreToldLateWithdrawWhatRestsOnThem(String source, Gap.Reason reason, int count) {
+  void wrongTimesThatAreToldLateWithdrawWhatRestsOnThem(
+      String source, Gap.Reason reason, int count) {
     String rule =
         """
         event hold(account: key, hold: key, amount: int)

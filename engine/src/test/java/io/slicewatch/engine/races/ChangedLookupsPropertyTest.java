@@ -91,7 +91,17 @@ class ChangedLookupsPropertyTest {
     Map<String, String> suspended = Map.of(given.rules.rules().getFirst().name(), "by hand");
     AppliedRules stop =
         new AppliedRules(
-            given.rules, stopNs, Set.of(), Set.of(), Map.of(), suspended, null, true, false, true, true);
+            given.rules,
+            stopNs,
+            Set.of(),
+            Set.of(),
+            Map.of(),
+            suspended,
+            null,
+            true,
+            false,
+            true,
+            true);
     Program program = Program.of(List.of(AppliedRules.always(given.rules), stop), seed);
     for (int round = 0; round < 10; round++) {
       TraceEvent first = given.trace.get(given.random.nextInt(40));
@@ -123,12 +133,15 @@ class ChangedLookupsPropertyTest {
       standing.removeIf(verdict -> !verdict.isViolation());
       assertThat(standing)
           .as("round %d of %s", round, given.text)
-          .allMatch(told -> truth.stream().anyMatch(real -> LookupsPropertyTest.bearsOut(real, told)));
+          .allMatch(
+              told -> truth.stream().anyMatch(real -> LookupsPropertyTest.bearsOut(real, told)));
       if (refusedNs.isEmpty()) {
         assertThat(standing.stream().map(Fleet::finding))
             .as(given.text)
             .containsAll(
-                truth.stream().filter(real -> real.isViolation() && real.timeNs() < stopNs).toList());
+                truth.stream()
+                    .filter(real -> real.isViolation() && real.timeNs() < stopNs)
+                    .toList());
       }
     }
   }

@@ -28,16 +28,24 @@ final class CostOfSumsTest {
   @ParameterizedTest
   @ValueSource(ints = {50, 3})
   void aTotalThatCrossesItsLimitTakesAFewStepsForEach(int secondErrorMs) {
-    Run run = run("on pay if total + n > %d fail \"over\" -> over".formatted(49 * SUMS), PAYMENTS, 50, secondErrorMs);
+    Run run =
+        run(
+            "on pay if total + n > %d fail \"over\" -> over".formatted(49 * SUMS),
+            PAYMENTS,
+            50,
+            secondErrorMs);
 
-    assertThat(run.verdicts).singleElement().matches(each -> each.isViolation() == (secondErrorMs == 50));
+    assertThat(run.verdicts)
+        .singleElement()
+        .matches(each -> each.isViolation() == (secondErrorMs == 50));
     assertThat(run.steps).isLessThan(20 * SUMS);
   }
 
   /** The debits within reach of each other take nine tenths of the balance. */
   @Test
   void soDoesABalanceThatNoOrderOverdraws() {
-    Run run = run("on pay if total + n < -2200 fail \"overdrawn\"", i -> i / 2 % 2 == 0 ? -2 : 2, 10, 10);
+    Run run =
+        run("on pay if total + n < -2200 fail \"overdrawn\"", i -> i / 2 % 2 == 0 ? -2 : 2, 10, 10);
 
     assertThat(run.verdicts).isEmpty();
     assertThat(run.steps).isLessThan(20 * SUMS);
@@ -45,7 +53,8 @@ final class CostOfSumsTest {
 
   @Test
   void failuresFarBeyondTheLimitAreNotWeighedAgainstEachRacer() {
-    Run run = run("on pay if total + n > -1000000 set total = total + n fail \"over\"", PAYMENTS, 50, 50);
+    Run run =
+        run("on pay if total + n > -1000000 set total = total + n fail \"over\"", PAYMENTS, 50, 50);
 
     assertThat(run.verdicts).hasSize(SUMS).allMatch(Verdict::isViolation);
     assertThat(run.turns).isLessThan(10);
@@ -53,7 +62,8 @@ final class CostOfSumsTest {
 
   @Test
   void thoseNearItAreWeighedInTurnsAndDoNotCountTowardsASuspension() {
-    Run run = run("on pay if total + n > 150000 set total = total + n fail \"over\"", PAYMENTS, 50, 50);
+    Run run =
+        run("on pay if total + n > 150000 set total = total + n fail \"over\"", PAYMENTS, 50, 50);
 
     assertThat(run.verdicts).hasSizeGreaterThan(900);
     assertThat(run.turns).isGreaterThan(20);
@@ -69,18 +79,23 @@ final class CostOfSumsTest {
           state start { %s  on pay set total = total + n }
           %s
         }
-        """.formatted(failingLine, failingLine.endsWith("over") ? "state over { after 1d -> done }" : "");
+        """
+            .formatted(
+                failingLine, failingLine.endsWith("over") ? "state over { after 1d -> done }" : "");
     List<Stamped> events = new ArrayList<>();
     for (int i = 0; i < SUMS; i++) {
       Map<String, Object> fields = Map.of("k", "k", "n", amount.applyAsLong(i));
-      TraceEvent event = TraceEvent.of("pay", "shop" + i % 2, RandomCase.START_NS + 10_000L * i, fields);
+      TraceEvent event =
+          TraceEvent.of("pay", "shop" + i % 2, RandomCase.START_NS + 10_000L * i, fields);
       events.add(new Stamped(event, errorsMs[i % 2] * MS, errorsMs[i % 2] * MS, Tags.NONE));
     }
     RacingShards shards =
-        new RacingShards(Program.of(RuleSet.compile(rule)), events, RandomCase.START_NS + 5000L * MS, SUMS);
+        new RacingShards(
+            Program.of(RuleSet.compile(rule)), events, RandomCase.START_NS + 5000L * MS, SUMS);
     long[] steps = {0};
     int[] turns = {0};
-    shards.inBoundedTurns(
+    shards
+        .inBoundedTurns(
             STEPS_PER_TURN,
             engine -> {
               steps[0] = engine.stats().stream().mapToLong(each -> each.steps()).sum();

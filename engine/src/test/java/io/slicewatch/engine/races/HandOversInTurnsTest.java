@@ -16,7 +16,10 @@ import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A rule cannot be sieved in the pass in which it is edited. The rows that it then needs still come a few at a time. */
+/**
+ * A rule cannot be sieved in the pass in which it is edited. The rows that it then needs still come
+ * a few at a time.
+ */
 final class HandOversInTurnsTest {
   private static final long SECOND = 1_000_000_000;
   private static final int HOLDS = 1000;
@@ -42,7 +45,8 @@ final class HandOversInTurnsTest {
         Program.of(
             List.of(
                 AppliedRules.always(RuleSet.compile(RULE)),
-                new AppliedRules(changed, RandomCase.START_NS + 19 * SECOND + 1, Set.of())), 0);
+                new AppliedRules(changed, RandomCase.START_NS + 19 * SECOND + 1, Set.of())),
+            0);
     int[] busyTurns = {0};
 
     RacingShards shards =
@@ -56,6 +60,7 @@ final class HandOversInTurnsTest {
   }
 
   private static Stamped event(String type, long afterNs, Map<String, Object> fields) {
-    return new Stamped(TraceEvent.of(type, "app", RandomCase.START_NS + afterNs, fields), 0, 0, Tags.NONE);
+    return new Stamped(
+        TraceEvent.of(type, "app", RandomCase.START_NS + afterNs, fields), 0, 0, Tags.NONE);
   }
 }

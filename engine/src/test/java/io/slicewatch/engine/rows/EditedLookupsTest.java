@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

@@ -298,14 +298,18 @@ class ScoutTest {
         event use(id: key) event note(id: key)
         rule r per id { state start { on use fail "used"  on note resolve } }
         """;
-    try (StalledShard shard = new StalledShard(Program.of(RuleSet.compile(rules)), PositionRange.ALL, 0)) {
+    try (StalledShard shard =
+        new StalledShard(Program.of(RuleSet.compile(rules)), PositionRange.ALL, 0)) {
       shard.deliver(List.of(event("use", "a", 7)));
       shard.turn(at(10), Map.of("note", at(0)), AT_ONCE);
       shard.turn(at(11), Map.of("note", at(0)), AT_ONCE);
       shard.turn(at(12), Map.of(), AT_ONCE);
 
-      assertThat(shard.early).singleElement().extracting(Verdict::sequence)
-          .isEqualTo(shard.exact.getFirst().sequence()).isNotNull();
+      assertThat(shard.early)
+          .singleElement()
+          .extracting(Verdict::sequence)
+          .isEqualTo(shard.exact.getFirst().sequence())
+          .isNotNull();
     }
   }
 

@@ -1,7 +1,6 @@
 package io.slicewatch.rules.program;
 
 import io.slicewatch.rules.InheritedLookups;
-
 import io.slicewatch.rules.Lengthening;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleKey;

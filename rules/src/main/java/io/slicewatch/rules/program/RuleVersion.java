@@ -1,10 +1,7 @@
 package io.slicewatch.rules.program;
 
-import java.util.function.IntToLongFunction;
-
-import io.slicewatch.rules.InheritedLookups;
-
 import io.slicewatch.rules.HandoverSteps;
+import io.slicewatch.rules.InheritedLookups;
 import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.ast.Rule;
@@ -20,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

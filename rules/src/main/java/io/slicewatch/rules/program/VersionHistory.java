@@ -75,7 +75,10 @@ final class VersionHistory {
   /** The text that was applied last. */
   Rule latest;
 
-  /** The indexes of the versions from which this one gets origins to look up, and to which it gives them. */
+  /**
+   * The indexes of the versions from which this one gets origins to look up, and to which it gives
+   * them.
+   */
   int forebear = RuleVersion.NONE;
 
   int heir = RuleVersion.NONE;

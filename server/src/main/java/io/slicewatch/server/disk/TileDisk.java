@@ -186,7 +186,8 @@ final class TileDisk implements AutoCloseable {
       String path = path(name);
       // A mend only overwrites, and must be made on a full disk too.
       long addedBytes = position + length - disk.size(path);
-      if ((addedBytes > 0 && !disk.space.take(path, addedBytes)) || !reserve(name, position + length)) {
+      if ((addedBytes > 0 && !disk.space.take(path, addedBytes))
+          || !reserve(name, position + length)) {
         return false;
       }
       try {

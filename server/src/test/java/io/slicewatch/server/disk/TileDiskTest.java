@@ -1,10 +1,7 @@
 package io.slicewatch.server.disk;
 
-import static org.assertj.core.api.Assertions.fail;
-
-import java.util.concurrent.atomic.AtomicLong;
-
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.engine.memory.TileFiles;
@@ -15,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -35,7 +33,8 @@ class TileDiskTest {
   @Test
   void aTileOnAFullDiskCanBeMendedButNotGrow() throws IOException {
     AtomicLong usableBytes = new AtomicLong(FreeSpace.CONTROLLERS_BYTES + 3000);
-    try (FileDisk disk = new FileDisk(root, (what, cause) -> fail(what, cause), 16, _ -> usableBytes.get())) {
+    try (FileDisk disk =
+        new FileDisk(root, (what, cause) -> fail(what, cause), 16, _ -> usableBytes.get())) {
       TileFiles files = disk.viewFor(Runnable::run).tiles("tiles", _ -> true);
       assertThat(files.write(7, 0, new byte[2000], 0, 2000)).isTrue();
       usableBytes.set(0);

@@ -101,7 +101,7 @@ final class MissJudge {
     List<TraceEvent> seen =
         trace.stream().filter(event -> event.timeNs() >= version.originsFromNs).toList();
     return !seen.isEmpty()
- && seen.getLast().timeNs() >= version.fromNs
+        && seen.getLast().timeNs() >= version.fromNs
         && seen.getLast().type().equals(told.lookup().event())
         && Interpreter.failsItsCondition(version.file, seen.getLast())
         && LookupValues.hides(LookupValues.addTo(seen, version.file).getLast(), version.rule);
@@ -111,9 +111,12 @@ final class MissJudge {
     return version.rule.lookups().isEmpty()
         ? List.of()
         : LookupMiss.in(
-            trace.filter(event -> event.timeNs() >= version.originsFromNs).toList(),
-            version.file,
-            version.rule).stream().filter(miss -> miss.timeNs() >= version.fromNs).toList();
+                trace.filter(event -> event.timeNs() >= version.originsFromNs).toList(),
+                version.file,
+                version.rule)
+            .stream()
+            .filter(miss -> miss.timeNs() >= version.fromNs)
+            .toList();
   }
 
   private static boolean covers(Verdict open, LookupMiss miss) {

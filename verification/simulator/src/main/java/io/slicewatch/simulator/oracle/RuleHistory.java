@@ -1,12 +1,11 @@
 package io.slicewatch.simulator.oracle;
 
-import io.slicewatch.rules.InheritedLookups;
-
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.LookupValues;
 import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.InheritedLookups;
 import io.slicewatch.rules.Lengthening;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
@@ -41,7 +40,9 @@ final class RuleHistory {
 
     long removedNs = Long.MAX_VALUE;
 
-    /** It looks up the events from this time on, which is before its start if it has inherited some. */
+    /**
+     * It looks up the events from this time on, which is before its start if it has inherited some.
+     */
     long originsFromNs;
 
     private final List<Successor> successors = new ArrayList<>();
@@ -162,7 +163,9 @@ final class RuleHistory {
       Interpreter interpreter = version.withEdits(new Interpreter(version.rule));
       boolean seesAll = withThePast && !version.knowsItsPast;
       List<TraceEvent> seen =
-          trace.stream().filter(event -> seesAll || event.timeNs() >= version.originsFromNs).toList();
+          trace.stream()
+              .filter(event -> seesAll || event.timeNs() >= version.originsFromNs)
+              .toList();
       LookupValues.addTo(seen, version.file).stream()
           .filter(event -> seesAll || event.timeNs() >= version.fromNs)
           .filter(event -> !Interpreter.failsItsCondition(version.file, event))

@@ -2,13 +2,13 @@ package io.slicewatch.simulator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.cluster.control.OperatorRequest;
-import io.slicewatch.cluster.control.OperatorReply;
-import io.slicewatch.cluster.shard.ShardStatus;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
