@@ -159,6 +159,38 @@ final class CostOfRacesTest {
     assertThat(run.verdicts).singleElement().matches(Verdict::isViolation);
   }
 
+  /** Nor if each event may be the one that starts it again, so that every deadline is possible. */
+  @Test
+  void aBusyKeyWhoseTimerIsNotKnownTakesAFewStepsForEachEvent() {
+    int credits = 3000;
+    for (int i = 0; i < 70; i++) {
+      emit(0, "source" + i, i % 2 == 0 ? "credit" : "close", "k", "");
+    }
+    for (int i = 1; i <= credits; i++) {
+      emit(5L * i, "shop" + i % 4, "credit", "k", "");
+    }
+    emit(5L * credits + 100, "shop0", "debit", "k", "");
+    AtomicLong steps = new AtomicLong();
+    RacingShards run =
+        shards(
+                """
+                event credit(k: key) event debit(k: key) event close(k: key)
+                rule r per k {
+                  var last: int = 0
+                  state start { on credit set last = time -> seen  on debit fail "debited" }
+                  state seen  { on credit if time - last > 5s set last = time fail "a silence"
+                                on credit set last = time
+                                on debit fail "debited"  on close -> done  after 1m -> done }
+                }
+                """,
+                20_000)
+            .inTurns(1 << 20, engine -> steps.set(engine.stats().getFirst().steps()))
+            .whole();
+
+    assertThat(run.verdicts).singleElement().matches(Verdict::isViolation);
+    assertThat(steps.get()).isLessThan(40L * credits);
+  }
+
   /** Each of those calls was once paired with each of those tenants' events. */
   @Test
   void eventsThatShareNoKeyRaceOnlyInAnInstanceThatHasBoth() {

@@ -21,7 +21,6 @@ final class CostOfSumsTest {
   private static final int MS = 1_000_000;
   private static final int SUMS = 4000;
   private static final int STEPS_PER_TURN = 1 << 16;
-  private static final IntToLongFunction PAYMENTS = i -> 1 + i * 37 % 99;
 
   private record Run(List<Verdict> verdicts, long steps, int turns) {}
 
@@ -31,7 +30,7 @@ final class CostOfSumsTest {
     Run run =
         run(
             "on pay if total + n > %d fail \"over\" -> over".formatted(49 * SUMS),
-            PAYMENTS,
+            CostOfSumsTest::payment,
             50,
             secondErrorMs);
 
@@ -54,7 +53,7 @@ final class CostOfSumsTest {
   @Test
   void failuresFarBeyondTheLimitAreNotWeighedAgainstEachRacer() {
     Run run =
-        run("on pay if total + n > -1000000 set total = total + n fail \"over\"", PAYMENTS, 50, 50);
+        run("on pay if total + n > -1000000 set total = total + n fail \"over\"", CostOfSumsTest::payment, 50, 50);
 
     assertThat(run.verdicts).hasSize(SUMS).allMatch(Verdict::isViolation);
     assertThat(run.turns).isLessThan(10);
@@ -63,11 +62,15 @@ final class CostOfSumsTest {
   @Test
   void thoseNearItAreWeighedInTurnsAndDoNotCountTowardsASuspension() {
     Run run =
-        run("on pay if total + n > 150000 set total = total + n fail \"over\"", PAYMENTS, 50, 50);
+        run("on pay if total + n > 150000 set total = total + n fail \"over\"", CostOfSumsTest::payment, 50, 50);
 
     assertThat(run.verdicts).hasSizeGreaterThan(900);
     assertThat(run.turns).isGreaterThan(20);
     assertThat(run.steps).isLessThan(20 * SUMS);
+  }
+
+  private static long payment(int index) {
+    return 1 + index * 37 % 99;
   }
 
   private static Run run(String failingLine, IntToLongFunction amount, int... errorsMs) {
