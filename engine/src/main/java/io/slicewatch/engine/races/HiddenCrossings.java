@@ -59,20 +59,24 @@ final class HiddenCrossings {
       return false;
     }
     long untilNs = clearNs.getOrDefault(before.own().keyAt(index), Long.MIN_VALUE);
-    if (untilNs < event.span().lastNs() && !after.hasFailed() && index >= looksFrom) {
-      untilNs = clear(index, met);
+    int end = margins.firstFrom(event.span().lastNs() + margins.reachNs + 1);
+    if (untilNs < event.span().lastNs() && !after.hasFailed()) {
+      // What the first few can do, all of them can.
+      if (end > index + 2 * FEW_EVENTS && followsTrace(index, index + FEW_EVENTS, after)) {
+        return true;
+      }
+      untilNs = index >= looksFrom ? clear(index, met) : untilNs;
     }
     if (untilNs >= event.span().lastNs()) {
       clearNs.put(met.keyAt(index + 1), untilNs);
       return false;
     }
-    return !after.hasFailed() && followsTrace(index, after);
+    return !after.hasFailed() && followsTrace(index, end, after);
   }
 
-  /** Gives the answer itself, from what a sum has left. */
-  private boolean followsTrace(int index, Scenario afterFirst) {
+  /** Gives the answer itself for the events before an index, from what a sum has left. */
+  private boolean followsTrace(int index, int end, Scenario afterFirst) {
     SliceEvent event = slice.get(index);
-    int end = margins.firstFrom(event.span().lastNs() + margins.reachNs + 1);
     Scenario after = afterFirst;
     List<Integer> added = new ArrayList<>(List.of(index));
     for (int i = index + 1; i < end; i++) {

@@ -50,6 +50,15 @@ final class CostOfSumsTest {
     assertThat(run.steps).isLessThan(20 * SUMS);
   }
 
+  /** Such a race is not tried, and among all that it may leave is a fresh instance, at the limit. */
+  @Test
+  void andOneThatSomeOrderMayOverdraw() {
+    Run run = run("on pay if total + n < 0 fail \"overdrawn\"", i -> i == 0 ? 900 : i / 2 % 2 == 0 ? -2 : 2, 10, 10);
+
+    assertThat(run.verdicts).isEmpty();
+    assertThat(run.steps).isLessThan(10 * SUMS);
+  }
+
   @Test
   void failuresFarBeyondTheLimitAreNotWeighedAgainstEachRacer() {
     Run run =
