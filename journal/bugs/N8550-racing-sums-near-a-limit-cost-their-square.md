@@ -25,4 +25,7 @@ The looks that remain now use up the rule's turn, and do not count towards a sus
 **Test.** In `CostOfSumsTest`, 4,000 sums now take under 80,000 steps. Four of its five cases failed before. The fifth passed since its looks were not counted.
 The old and the new code gave the same verdicts on 1,500 random races of 40 to 540 sums, under ten kinds of guard.
 
+**The balance still fell behind,** at 85 steps an event. A race that is too large to try may leave any instance, and so also a fresh one, which is at the limit. For that one each group of 61 events took a look at thousands.
+The first 64 now go first: what they can do, all can. `andOneThatSomeOrderMayOverdraw` took 102,000 steps before. One engine with the script's load went from 48 steps an event to 2.
+
 **Left.** Each failure within a race's reach of the limit still costs a look for each racer. So do sums of both signs, or with different limits, that are that near. The latter count towards a suspension.

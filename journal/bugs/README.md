@@ -884,3 +884,4 @@ read only by its author.
 | [N8552](N8552-an-early-violation-had-no-sequence.md) | fixed | a violation that the scout reported stayed open, if it was resolved in the same instant |
 | [N8553](N8553-a-full-disk-kept-tiles-from-being-tended.md) | fixed | on a full disk, tiles were neither mended nor folded |
 | [N8554](N8554-an-unsieved-pass-handed-over-all-at-once.md) | fixed | in a pass that was not sieved, all of a parent's children left the rings in one turn |
+| [N8555](N8555-an-unknown-timer-multiplied-deadlines.md) | fixed | after an outage, a busy key followed hundreds of deadlines, and its rule was suspended |
