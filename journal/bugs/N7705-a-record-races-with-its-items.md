@@ -8,7 +8,7 @@ State: partly fixed
 
 **Cause.** A lane writes all of a batch's lines that name no source as one source with no order, so that two producers' records race.
 
-**Fix.** A record of several events goes to an ordered source, a *chain*, whose earlier records ended before its own bound begins. Those are in order anyway. This covers Kafka and OpenTelemetry.
+**Fix.** A record of several events goes to an ordered source, a *chain*, whose earlier records ended before its own bound begins. Those are in order anyway. This covers Kafka and OpenTelemetry. It also caused [N8612](N8612-wrapped-events-take-their-arrays-order.md).
 
 My first version gave chains hashes for incarnations. Records of one time were then sorted by those, and not as the log has them. Only failures of the stamped order are weighed, so a suspect between two records vanished.
 

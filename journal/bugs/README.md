@@ -781,6 +781,11 @@ read only by its author.
 | [N8609](N8609-a-backtest-counts-events-twice.md) | fixed | a backtest with a hole counted events twice |
 | [N8610](N8610-a-lost-copy-of-kept-events-is-never-made-again.md) | fixed | a copy of kept events that was lost with its disk was never made again |
 | [N8611](N8611-endings-ignore-incarnations.md) | fixed | within one instant, endings ordered sources of one name otherwise than the trace |
+| [N8612](N8612-wrapped-events-take-their-arrays-order.md) | fixed | the events that one record wraps were judged in their array's order |
+| [N8613](N8613-a-mapped-log-is-skipped.md) | fixed | a log that is written through a memory mapping was skipped, with no gap |
+| [N8614](N8614-plain-text-above-a-nested-type-is-a-gap.md) | fixed | with a nested type, each line of plain text was a gap for all types |
+| [N8615](N8615-a-second-rename-refuses-a-token.md) | fixed | after an event's second rename, a token for its first name was refused |
+| [N8616](N8616-the-console-and-inspect-mislead.md) | fixed | the console and `inspect` misled about endings and long lists |
 | [N7700](N7700-retry-counts-part-of-a-record-twice.md) | fixed | an OpenTelemetry retry counted part of a record twice |
 | [N7701](N7701-live-spool-is-adopted.md) | fixed | a live Java emitter's spool was adopted once its lock was deleted |
 | [N7702](N7702-live-hosts-retires-too-much.md) | fixed | `sources retire --live-hosts` retired bridges, and sources of listed places |

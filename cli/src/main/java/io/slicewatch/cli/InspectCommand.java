@@ -43,7 +43,7 @@ final class InspectCommand implements Callable<Integer> {
       description = "Show at most this many, up to 1000. Default: 20.")
   int limit = 20;
 
-  @Option(names = "--all", description = "List them all, however many they are.")
+  @Option(names = "--all", description = "List them all, or with keys up to 1000.")
   boolean all;
 
   @Option(names = "--state", paramLabel = "STATE", description = "List only those in this state.")
@@ -65,7 +65,7 @@ final class InspectCommand implements Callable<Integer> {
     keys.forEach(key -> path.append("&key=").append(URLEncoder.encode(key, UTF_8)));
     path.append(state == null ? "" : "&state=" + URLEncoder.encode(state, UTF_8));
     path.append(
-        olderThan == null && !all
+        olderThan == null && !(all && keys.isEmpty())
             ? ""
             : "&older_than_ms=" + (olderThan == null ? 0 : olderThan.toMillis()));
     ClusterClient client = cluster.client();
@@ -98,7 +98,7 @@ final class InspectCommand implements Callable<Integer> {
                   .formatted(text(result.path("as_of")))
               : "The rule has judged nothing yet.");
     } else if (result.path("more").asBoolean()) {
-      System.err.println("There are more. Raise --limit, or give more keys.");
+      System.err.println("There are more. " + (all ? "Give" : "Raise --limit, or give") + " more keys.");
     }
     JsonNode instances = result.path("instances");
     if (result.path("in_doubt").asBoolean()
@@ -109,7 +109,7 @@ final class InspectCommand implements Callable<Integer> {
     }
     if (!result.path("missing_keys").isEmpty()) {
       System.err.println(
-          "A gap may hide other instances. To tell for one, also give "
+          "Only all keys together show whether a gap hides an instance. To tell for one, also give "
               + text(result.path("missing_keys"))
               + ".");
     }
@@ -166,6 +166,8 @@ final class InspectCommand implements Callable<Integer> {
           text(each.path("state")),
           each.has("deadline") ? toSecond(each.path("deadline")) : "none",
           (pairs(each.path("binding")) + " " + pairs(each.path("variables"))).strip()
+              + (each.path("old_text").asBoolean() ? " (old text)" : "")
+              + (each.path("overflowed").asBoolean() ? " (stopped by an overflow)" : "")
               + (each.path("in_doubt").asBoolean() ? " (in doubt)" : ""));
     }
     Terminal.println(table.render("").stripTrailing());

@@ -380,6 +380,17 @@ final class Members {
     opened.set(parent);
   }
 
+  /** Whether a path that could not be read leads into a number, or text with nothing of an object. */
+  boolean leadsIntoPlainValue(int id) {
+    return memberById[id] == ABSENT
+        && Arrays.stream(parentsById[id])
+            .map(parent -> memberById[parent])
+            .filter(member -> member >= 0 && hasValue(member))
+            .filter(member -> kind(member) != Kind.OBJECT && kind(member) != Kind.ARRAY)
+            .mapToObj(this::text)
+            .anyMatch(text -> !text.stripLeading().startsWith("{") && !text.contains("{\""));
+  }
+
   /** Whether a name has a value among the members that have been found so far. */
   boolean isGiven(int id) {
     return memberById[id] >= 0 && hasValue(memberById[id]);

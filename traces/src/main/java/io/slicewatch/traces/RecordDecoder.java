@@ -135,8 +135,8 @@ public final class RecordDecoder {
     try {
       int name = scanned ? decoder.line.find(declared.event) : Members.ABSENT;
       return scanned && (name == Members.ABSENT || decoder.line.kind(name) != Members.Kind.STRING);
-    } catch (TraceException givenTwice) {
-      return false;
+    } catch (TraceException unreadable) {
+      return decoder.line.leadsIntoPlainValue(declared.event);
     }
   }
 

@@ -251,7 +251,7 @@ public record Post(
    *
    * @param number its place in the whole post, from 0
    * @param lost whether it has only its keys
-   * @param traceOffset where its trace ID is among the values, or -1
+   * @param traceOffset where its trace ID is among the values, or negative. See {@link #isOfOneObjectWith}
    * @param offset where its values are. In a refused post it is -1 if not even the keys could be
    *     read, and the line may then stand for many events
    * @param tagGiver in a relayed line with no tag, it may instead hold an ID: see {@link #withId}
@@ -306,6 +306,19 @@ public record Post(
       long giver = (hash << 2) | marks | (isForgotten ? 1 : 0);
       long noTagNs = hasIdentity ? Tags.NONE : NO_IDENTITY;
       return new Line(number, schema, timeNs, noTagNs, lost, traceOffset, offset, length, giver);
+    }
+
+    /** The trace offset for the events of one object that has no trace ID. Any number tells which. */
+    public static int untraced(int object) {
+      return -2 - object;
+    }
+
+    /**
+     * Whether both are known to come from one JSON object, as its items do, and so are in order. A
+     * relayed record may wrap many objects. Those of one share their trace offset, unless it is -1.
+     */
+    boolean isOfOneObjectWith(Line other) {
+      return number == other.number && traceOffset == other.traceOffset && traceOffset != -1;
     }
 
     int idVersion() {

@@ -51,10 +51,7 @@ final class RecordOrders {
   Split split(Post.Part part, long latestNs) {
     long errorNs = requireNonNull(part.ownTimes()).errorNs();
     Map<Long, List<List<Post.Line>>> recordsByTime =
-        part.lines().stream()
-            .collect(groupingBy(Post.Line::number, LinkedHashMap::new, toList()))
-            .values()
-            .stream()
+        objectsOf(part).stream()
             .collect(groupingBy(RecordOrders::effectiveNs, TreeMap::new, toList()));
     Map<Integer, Post.Part> byChain = new LinkedHashMap<>();
     List<Post.Line> left = new ArrayList<>();
@@ -81,6 +78,18 @@ final class RecordOrders {
       }
     });
     return new Split(List.copyOf(byChain.values()), left);
+  }
+
+  /** The objects that one record wraps each have their own time, and so count as records here. */
+  private static List<List<Post.Line>> objectsOf(Post.Part part) {
+    List<List<Post.Line>> objects = new ArrayList<>();
+    for (Post.Line line : part.lines()) {
+      if (objects.isEmpty() || !line.isOfOneObjectWith(objects.getLast().getFirst())) {
+        objects.add(new ArrayList<>());
+      }
+      objects.getLast().add(line);
+    }
+    return objects;
   }
 
   /**

@@ -193,10 +193,11 @@ final class FollowedFiles {
       survey.complete(file, now);
     }
     int most = (int) Math.min(leftBytes, CHUNK_BYTES);
-    int length = now.read(file.offset, buffer, most);
+    long unread = Math.max(0, now.writtenBytes() - file.offset);
+    int length = now.read(file.offset, buffer, (int) Math.min(most, unread));
     while (length == most && most < buffer.length && !hasEndOfLine(length)) {
       most = Math.min(2 * most, buffer.length);
-      length = now.read(file.offset, buffer, most);
+      length = now.read(file.offset, buffer, (int) Math.min(most, unread));
     }
     boolean isAtEnd = length < most;
     // An empty file has no lines to tell a truncation by, so any change to it may hide one.

@@ -144,7 +144,7 @@ final class RepeatedLines {
       }
       return looksCopiedFrom(other, fresh)
           ? mayHaveSince(watched, sinceNs, event)
-          : hasJustBefore(watched, watched.open().size(), event);
+          : hasJustBefore(watched, watched.writtenBytes(), event);
     } catch (IOException unreadable) {
       // When it can be read, it is compared in its turn.
       return false;
@@ -167,7 +167,7 @@ final class RepeatedLines {
 
   /** Searches a file backwards, as far as an event from before some time. */
   private boolean mayHaveSince(WatchedFile file, long sinceNs, byte[] event) throws IOException {
-    long size = file.open().size();
+    long size = file.writtenBytes();
     for (long end = size; end > 0; end -= LogLines.MAX_LINE_BYTES) {
       if (size - end > MOST_SEARCHED_BYTES || hasJustBefore(file, end, event)) {
         return true;
@@ -206,7 +206,7 @@ final class RepeatedLines {
     ahead.forEach(other -> file.families.addAll(other.families));
     ahead.forEach(other -> other.families.addAll(file.families));
     file.set(Trait.DERIVED, true);
-    long end = LogSurvey.endOfLines(watched, watched.open().size());
+    long end = LogSurvey.endOfLines(watched, watched.writtenBytes());
     for (LogFile other : ahead) {
       if (passShared(file, watched, other, end)) {
         // Two writers may log the same lines at the same times.

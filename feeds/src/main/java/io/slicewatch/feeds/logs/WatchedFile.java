@@ -40,7 +40,9 @@ final class WatchedFile implements AutoCloseable {
   /** The family that it was first seen in. */
   String firstFamily;
 
+  /** Without the zeros at its end, once it has been opened. */
   long size;
+
   long modifiedNs;
 
   /** Whether the patterns gave it, and whether one names the file itself. */
@@ -66,6 +68,8 @@ final class WatchedFile implements AutoCloseable {
   /** Whether it has been opened once, without which nothing is known of its writers. */
   private boolean wasTried;
 
+  private final WrittenPart written = new WrittenPart(this);
+  private long length;
   private Set<Integer> linkOwners;
   private Path path;
   private String place;
@@ -76,6 +80,7 @@ final class WatchedFile implements AutoCloseable {
   WatchedFile(FoundFile found, long nowNanos) {
     id = found.id();
     size = found.size();
+    length = size;
     modifiedNs = found.modifiedNs();
     isMatched = found.isMatched();
     linkOwners = found.linkOwners();
@@ -155,13 +160,18 @@ final class WatchedFile implements AutoCloseable {
     }
   }
 
-  /** Holds it unless it has ended. */
+  /** Holds it unless it has ended, and finds how much has been written. */
   void hold(long nowNanos) throws IOException {
     boolean isTrial = !wasTried && !isHeld();
     wasTried = true;
     try {
       if (isTrial || !hasEnded(nowNanos)) {
         open();
+      }
+      if (channel != null) {
+        long end = written.endIn(length);
+        changedNanos = end > size ? nowNanos : changedNanos;
+        size = end;
       }
     } finally {
       if (isTrial && hasEnded(nowNanos)) {
@@ -198,7 +208,7 @@ final class WatchedFile implements AutoCloseable {
     Writers now = isDeleted && channel != null ? pin.writers() : Writers.UNKNOWN;
     Map<String, Object> file = Files.readAttributes(pin.path(), "size,lastModifiedTime");
     long newSize = (Long) Objects.requireNonNull(file.get("size"));
-    hasGrownDeleted |= wasDeleted && newSize > size;
+    hasGrownDeleted |= wasDeleted && newSize > length;
     if (now != Writers.UNKNOWN) {
       writers = now;
     }
@@ -212,10 +222,11 @@ final class WatchedFile implements AutoCloseable {
 
   private void saw(Path newPath, long newSize, long newModifiedNs, long nowNanos) {
     boolean hasMoved = !newPath.equals(path);
-    if (newSize != size || newModifiedNs != modifiedNs || (hasMoved && !isRotated)) {
+    if (newSize != length || newModifiedNs != modifiedNs || (hasMoved && !isRotated)) {
       changedNanos = nowNanos;
     }
-    size = newSize;
+    size = newSize != length ? newSize : size;
+    length = newSize;
     modifiedNs = newModifiedNs;
     if (hasMoved) {
       wasRenamed = true;
@@ -228,6 +239,8 @@ final class WatchedFile implements AutoCloseable {
   /** Notes a truncation that a reading has found, so that the next look does not tell it again. */
   void wasRewritten(long nowNanos) {
     size = -1;
+    length = -1;
+    written.forget();
     changedNanos = nowNanos;
   }
 
@@ -257,6 +270,11 @@ final class WatchedFile implements AutoCloseable {
       channel = FileChannel.open(pin.path(), READ);
     }
     return channel;
+  }
+
+  /** How much it has now. */
+  long writtenBytes() throws IOException {
+    return written.endIn(open().size());
   }
 
   /** Reads up to so many bytes, and gives their number. */

@@ -105,16 +105,14 @@ final class WatchedFiles implements AutoCloseable {
     archives = listing.archives();
     noteBlocked(listing.blocked());
     stamp(listing.folders(), wasUnwatched);
+    Map<WatchedFile, Long> sizes = new LinkedHashMap<>();
     for (WatchedFile file : List.copyOf(files.values())) {
-      long size = file.size;
+      sizes.put(file, file.size);
       FoundFile found = listing.files().get(file.id.inode());
       if (found != null && (file.isHeld() || found.id().mayBe(file.id))) {
         file.listedAs(found, nowNanos);
       } else {
         trace(file, wasUnwatched, nowNanos);
-      }
-      if (file.size < size) {
-        lose(file.path() + " has been truncated or rewritten");
       }
     }
     listing
@@ -123,6 +121,11 @@ final class WatchedFiles implements AutoCloseable {
             (inode, found) -> files.computeIfAbsent(inode, _ -> new WatchedFile(found, nowNanos)));
     tellRotated();
     hold(nowNanos);
+    sizes.forEach((file, size) -> {
+      if (file.size < size) {
+        lose(file.path() + " has been truncated or rewritten");
+      }
+    });
   }
 
   private void noteBlocked(Map<Path, IOException> now) {

@@ -68,6 +68,27 @@ class LogFilesTest {
     assertThat(rig.gaps).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+ quoteCharacter = '`',
+      textBlock =
+          """
+          "GET /orders/{id} 200"         | 0
+          7                              | 0
+          "{\\"event\\":\\"e\\",\\"k"  | 1
+          [{"event":"e"}]                | 1
+          """)
+  void plainTextInPlaceOfTheObjectWithTheTypeIsNoEvent(String message, int relayed)
+      throws IOException {
+    rig.eventColumn = "message.event";
+    rig.run();
+    rig.write("a.log", "{\"time\":%d,\"message\":%s}\n".formatted(rig.nowNs, message));
+    rig.run();
+
+    assertThat(rig.arrivals).hasSize(relayed);
+  }
+
   @Test
   void twoWritersOfTheSameLinesAreAGapSinceTheyMayNotBeCopies() throws IOException {
     rig.run();

@@ -63,6 +63,7 @@ final class TailRig implements Nodes, AutoCloseable {
   Kill kill = Kill.NONE;
   String boot = "first";
   String pattern = "*.log";
+  String eventColumn = "event";
   String sourceColumn = TraceOptions.NO_COLUMN;
   boolean isFresh = true;
 
@@ -106,7 +107,7 @@ final class TailRig implements Nodes, AutoCloseable {
     pass(Duration.ofMillis(100));
     if (relay == null) {
       TraceOptions layout =
-          new TraceOptions("event", "time", sourceColumn, "none", "none", null, null, false, null);
+          new TraceOptions(eventColumn, "time", sourceColumn, "none", "none", null, null, false, null);
       TailSettings settings =
           new TailSettings(
               "logs",

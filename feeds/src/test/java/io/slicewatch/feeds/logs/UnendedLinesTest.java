@@ -1,9 +1,15 @@
 package io.slicewatch.feeds.logs;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.traces.relay.RelayBatch;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +37,35 @@ class UnendedLinesTest {
 
   private long heldNs() {
     return rig.nowNs - TailRig.DELAY.toNanos() - rig.promisedNs;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogThatIsExtendedWithZerosAndFilledInIsRead(boolean wasThereFirst) throws IOException {
+    try (RandomAccessFile log = new RandomAccessFile(rig.logs.resolve("0.log").toFile(), "rw")) {
+      log.setLength(4 << 20);
+      log.write("starting\n".repeat(1000).getBytes(UTF_8));
+      if (wasThereFirst) {
+        rig.close();
+        rig.shell("rm -r ../state");
+        rig.position = RelayBatch.NO_POSITION;
+      }
+      for (int key = 1; key <= 3; key++) {
+        rig.run();
+        rig.pass(Duration.ofSeconds(5));
+        rig.run();
+        FileTime modified = Files.getLastModifiedTime(rig.logs.resolve("0.log"));
+        log.write(rig.event(key).getBytes(UTF_8));
+        Files.setLastModifiedTime(rig.logs.resolve("0.log"), modified);
+        rig.run();
+        log.setLength(key < 3 ? key * 4L << 20 : log.getFilePointer());
+      }
+    }
+    rig.run();
+
+    assertThat(rig.keys()).containsExactly("1", "2", "3");
+    assertThat(rig.gaps).isEmpty();
+    assertThat(heldNs()).isZero();
   }
 
   @Test

@@ -19,6 +19,8 @@ class RenamesTest {
     assertThat(renames.heirsOf("a")).containsExactly("c");
     assertThat(renames.covers(List.of("a"), "c")).isTrue();
     assertThat(renames.covers(List.of("c"), "b")).isTrue();
+    assertThat(renames.covers(List.of("a"), "b")).isTrue();
+    assertThat(renames.covers(List.of("b"), "a")).isTrue();
     assertThat(renames.missedBy(List.of("a"))).containsExactly("c");
     assertThat(renames.missedBy(List.of("a", "c"))).isEmpty();
   }

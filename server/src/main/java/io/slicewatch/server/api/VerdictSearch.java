@@ -60,6 +60,7 @@ final class VerdictSearch {
   private final VerdictFilter filter;
   private final List<String> kinds;
   private final String text;
+  private final String squeezedText;
 
   /** The same text as {@code name=value} pairs, which a binding must have exactly. */
   private final List<String> keys;
@@ -83,6 +84,7 @@ final class VerdictSearch {
     this.kinds = kind == null ? KINDS : List.of(kind.split(",", -1));
     String given = Objects.requireNonNullElse(call.parameter("text"), "").strip();
     this.text = lower(given);
+    this.squeezedText = squeezed(given);
     this.keys = given.contains("=") ? List.of(given.split(",? +(?=\\w+=)", -1)) : List.of();
     this.laterThanNs = AnswerText.timeOf(call, "later_than");
     this.limit = (int) Math.max(1, call.number("limit", 100, MAX_LIMIT));
@@ -177,7 +179,7 @@ final class VerdictSearch {
           && filter.takesTime(batch.timeNs())
           && isWanted(batch)) {
         Verdict verdict = batch.verdict();
-        if (text.isEmpty() || hasKeys(verdict) || hasText(verdict)) {
+        if (text.isEmpty() || hasKeys(verdict) || showsKeys(verdict) || hasText(verdict)) {
           matches.add(new Match(number, verdict));
         }
         if (matches.size() > limit) {
@@ -203,6 +205,19 @@ final class VerdictSearch {
             .map(key -> key.getKey() + "=" + key.getValue())
             .toList()
             .containsAll(keys);
+  }
+
+  /** The console shows a key as its name and then its value, and a copy has no blank between. */
+  private boolean showsKeys(Verdict verdict) {
+    List<String> shown =
+        verdict.binding().entrySet().stream()
+            .map(key -> squeezed(key.getKey() + key.getValue()))
+            .toList();
+    return shown.contains(squeezedText) || String.join("", shown).equals(squeezedText);
+  }
+
+  private static String squeezed(String words) {
+    return lower(words).replace(" ", "");
   }
 
   private boolean hasText(Verdict verdict) {

@@ -22,19 +22,20 @@ async function find(from, id, signal) {
   throw new Error('This verdict is not stored here. It may have expired.');
 }
 
-/** Searches the log after a cursor for what supersedes a verdict, and gives that and the log's end. */
-async function findSuccessor(verdict, after, signal) {
+/** Searches the log after a cursor for what supersedes or ends a verdict, and gives that, oldest first, and the log's end. */
+async function findNews(verdict, after, signal) {
   const filter = verdict.suspect
     ? { verdict: 'violation', text: Object.values(verdict.binding)[0] ?? '' }
     : { verdict: 'withdrawal,resolution,acknowledgement', text: Object.values(verdict.binding)[0] ?? '' };
-  let before, end, successor;
+  let before, end;
+  const news = [];
   do {
     const step = await get('/v1/verdicts/search', { ...filter, rule: verdict.rule, after, ...(before && { before }) });
-    successor = step.found.find((row) => supersedes(row.verdict, verdict) || (!verdict.suspect && ends(row.verdict, verdict)));
+    news.push(...step.found.filter((row) => supersedes(row.verdict, verdict) || (!verdict.suspect && ends(row.verdict, verdict))));
     before = step.before;
     end ??= step.end;
-  } while (before && !successor && !signal.aborted);
-  return { successor, end };
+  } while (before && !signal.aborted);
+  return { news: news.reverse(), end };
 }
 
 /** A dropped event has no states, unless the verdict is its own. It is then the last step, and its whole second is the gap. */
@@ -43,27 +44,33 @@ function wasDropped(step, verdict) {
   return !step.deadline && (!step.to || (step === verdict.evidence.at(-1) && !verdict.withdraws && (verdict.gaps ?? []).some(isOwnGap)));
 }
 
+const address = () => `${location.hostname}:${location.port || (location.protocol === 'https:' ? 443 : 80)}`;
+
 const canBeSuperseded = (verdict) => verdict.suspect || verdict.verdict === 'violation';
 
 /** Says what kind of verdict this is, and what has become of it. */
-function standing(verdict, status, successor, isSearched) {
+function standing(verdict, status, news, isSearched) {
   const settled = status && isSettled(verdict, status);
-  const next = (text) => h('a', { href: route('alert', { from: successor.cursor, id: successor.verdict.id }) }, text);
-  const ending = isEnding(verdict) ? verdict : successor && isEnding(successor.verdict) && successor.verdict;
+  const linkTo = (row, text) => h('a', { href: route('alert', { from: row.cursor, id: row.verdict.id }) }, text);
+  const successor = news.find((row) => !isEnding(row.verdict));
+  // The binding's later resolutions end it too, and say nothing new.
+  const resolution = news.find((row) => row.verdict.verdict === 'resolution');
+  const named = verdict.withdraws ?? verdict.acknowledges;
   return [
-    ending?.acknowledges && notice([`Acknowledged${ending.by ? ` by ${ending.by}` : ''} at ${ending.acknowledged_at}. `, h('bdi', {}, ending.note)], 'info'),
-    ending && !ending.acknowledges && successor && notice([`This violation was ${ending.message} at ${ending.time}. `, next('See the resolution')], 'info'),
-    isSearched && !successor && verdict.verdict === 'violation'
-      && notice(['This violation is open. To end it: ', h('code', {}, `slicewatch alerts ack ${verdict.id} --note "…"`)]),
-    successor && !ending && (verdict.suspect
-      ? notice(['This suspect has been confirmed. ', next('See the violation')], 'bad')
-      : notice(['This violation has been withdrawn: a late event could have averted it. ', next('See the withdrawal')], 'info')),
+    [verdict, ...news.map((row) => row.verdict)].filter((each) => each.acknowledges).map((ending) =>
+      notice([`Acknowledged${ending.by ? ` by ${ending.by}` : ''} at ${ending.acknowledged_at}. `, h('bdi', { class: 'note' }, ending.note)], 'info')),
+    resolution && notice([`This violation was ${resolution.verdict.message} at ${resolution.verdict.time}. `, linkTo(resolution, 'See the resolution')], 'info'),
+    isSearched && !news.length && verdict.verdict === 'violation'
+      && notice(['This violation is open. To end it: ', h('code', {}, `slicewatch alerts ack ${verdict.id} --cluster ${address()} --note "…"`)]),
+    successor && (verdict.suspect
+      ? notice(['This suspect has been confirmed. ', linkTo(successor, 'See the violation')], 'bad')
+      : notice(['This violation has been withdrawn: a late event could have averted it. ', linkTo(successor, 'See the withdrawal')], 'info')),
     !isSearched && canBeSuperseded(verdict)
       && notice(`It is not known yet whether this has since been ${verdict.suspect ? 'confirmed' : 'withdrawn'}.`),
     verdict.suspect && !successor && notice('A suspect is not a proven violation. The rule failed on the steps below, '
       + 'but missing events or another order could have saved it.'),
-    verdict.withdraws && notice(['This takes back a violation. ',
-      h('a', { href: route('alerts', { text: verdict.withdraws }) }, 'See the violation')], 'info'),
+    named && notice([verdict.withdraws ? 'This takes back a violation. ' : 'This ends a violation. ',
+      h('a', { href: route('alerts', { text: named }) }, 'See the violation')], 'info'),
     verdict.lost_events && notice(`${count(verdict.lost_events)} events were lost. This stands for every key that they could have touched.`),
     settled && notice('The gap that this waited for has ended.', 'info'),
     verdict.reason && (settled ? notice(['At the time: ', verdict.reason]) : notice(verdict.reason, 'warn')),
@@ -100,10 +107,10 @@ export async function showAlert(page, query, signal) {
       h('a', { href: route('rule', { name: verdict.rule }) }, verdict.rule),
       h('span', {}, chips(verdict.binding)),
       verdict.owner && pill(verdict.owner), verdict.severity && pill(verdict.severity), verdict.shadow && pill('shadow'),
-      h('span', { class: 'muted' }, verdict.time), h('code', { class: 'muted' }, verdict.id)),
+      h('span', { class: 'muted' }, verdict.acknowledged_at ?? verdict.time), h('code', { class: 'muted' }, verdict.id)),
     notices,
     muting,
-    h('div', { class: 'pair' },
+    verdict.acknowledges ? '' : h('div', { class: 'pair' },
       card('What happened', verdict.evidence.length
         ? [timeline(verdict.evidence.map((step) => ({ ...step, dropped: wasDropped(step, verdict) })), tone), h('footer', {}, KEPT_STEPS)]
         : notice('No step is on record.')),
@@ -115,24 +122,26 @@ export async function showAlert(page, query, signal) {
     if (mutes) update(muting, wasMuted && notice('A mute kept this from every destination.', 'warn'));
   }, signal);
 
-  let status, successor;
+  let status;
+  const news = [];
   let searchedTo = from;
   let isSearching = false;
   let isSearched = false;
   function draw() {
-    update(kind, verdictPill(verdict, Boolean(successor?.verdict.withdraws)));
-    update(notices, standing(verdict, status, successor, isSearched));
+    update(kind, verdictPill(verdict, news.some((row) => row.verdict.withdraws)));
+    update(notices, standing(verdict, status, news, isSearched));
     update(gaps, verdict.gaps && card('The gaps that it hangs on', table(gapColumns(status), verdict.gaps)));
   }
   draw();
   watchStatus(async (latest) => {
     if (latest.askedAt > readAt) status = latest;
     draw();
-    if (successor || isSearching || !canBeSuperseded(verdict)) return;
+    if (news.some((row) => !isEnding(row.verdict)) || isSearching || !canBeSuperseded(verdict)) return;
     isSearching = true;
     // A search that fails is made again with the next status.
-    const found = await findSuccessor(verdict, searchedTo, signal).catch(() => undefined);
-    if (found) ({ successor, end: searchedTo } = found);
+    const found = await findNews(verdict, searchedTo, signal).catch(() => undefined);
+    news.push(...found?.news ?? []);
+    searchedTo = found?.end ?? searchedTo;
     isSearched = Boolean(found);
     isSearching = false;
     draw();

@@ -6,6 +6,7 @@ import { Passers } from './passers.js';
 import { ends, isSettled } from './settled.js';
 
 const SHOWN = 200;
+const MOST_OPEN = 5000;
 const POLL_MS = 700;
 const TYPING_MS = 250;
 const NO_END = '2200-01-01T00:00:00Z';
@@ -21,12 +22,15 @@ const teamOf = (rule) => rule.slice(0, Math.max(0, rule.indexOf('.')));
 /** What a field for a date and time holds, taken as UTC, or an empty text. */
 const timeIn = (field) => field.value && new Date(field.valueAsNumber).toISOString();
 
+const isViolation = (row) => row.verdict.verdict === 'violation';
+
 const link = ({ cursor, verdict }) => route('alert', { from: cursor, id: verdict.id });
 
 const columns = (withdrawn, status) => [
   ['Time (UTC)', ({ verdict }) => dateAndClock(verdict.time)],
-  ['Verdict', ({ verdict, readAt }) => [
+  ['Verdict', ({ verdict, readAt, hasEnded }) => [
     verdictPill(verdict, withdrawn.has(verdict.id)),
+    hasEnded && !withdrawn.has(verdict.id) && pill('ended', 'info'),
     status?.askedAt > readAt && isSettled(verdict, status) && pill('gap ended'),
     verdict.shadow && pill('shadow')]],
   ['Rule', (row) => h('a', { href: link(row) }, row.verdict.rule)],
@@ -70,6 +74,7 @@ class Matches {
   /** Searches one step further back. */
   async addOlder() {
     const step = await this.search(this.before ? { before: this.before } : {});
+    await this.markEnded(step.found);
     this.rows.push(...step.found);
     this.before = step.before;
     this.end ??= step.end;
@@ -78,27 +83,49 @@ class Matches {
   /** Adds what has been stored since, and tells whether there was any. A storm replaces the rows. */
   async addNewer(signal) {
     const first = await this.search({ after: this.end });
-    const hasEnded = this.filter.verdict === 'open' && await this.dropEnded();
-    if (this.end === undefined) return true;
     let { found, before } = first;
     while (before && found.length < this.wanted && !signal.aborted) {
       const step = await this.search({ after: this.end, before });
       found = [...found, ...step.found];
       before = step.before;
     }
+    const endings = await this.search({ after: this.end, verdict: 'withdrawal,resolution,acknowledgement', text: '', until: NO_END });
     this.end = first.end;
     this.rows = before ? found : [...found, ...this.rows];
     this.before = before ?? this.before;
     this.dropBeyondWanted();
-    return found.length > 0 || hasEnded;
+    await this.takeEndings(endings);
+    return found.length + endings.found.length > 0;
   }
 
-  /** Drops the rows that have ended since, and tells whether any may have. After many it starts afresh. */
-  async dropEnded() {
-    const { found, before } = await this.search({ after: this.end, verdict: 'withdrawal,resolution,acknowledgement', text: '', until: NO_END });
-    this.rows = before ? [] : this.rows.filter((row) => !found.some((later) => ends(later.verdict, row.verdict)));
-    if (before) [this.before, this.end] = [];
-    return found.length > 0;
+  /** Marks the rows that have ended, or drops them from a list of open ones. After many it asks afresh. */
+  async takeEndings({ found, before }) {
+    for (const row of [...this.rows, ...this.passers.found].filter(isViolation)) {
+      row.hasEnded ||= found.some((later) => ends(later.verdict, row.verdict));
+    }
+    if (this.filter.verdict !== 'open') {
+      if (before) await this.markEnded(this.rows);
+    } else if (before) {
+      [this.rows, this.passers, this.before, this.end] = [[], new Passers(this.passers.search)];
+    } else {
+      this.rows = this.rows.filter((row) => !row.hasEnded);
+      this.passers.found = this.passers.found.filter((row) => !row.hasEnded);
+    }
+  }
+
+  /** Asks which of some rows' violations are still open. If the node cannot tell, none is marked. */
+  async markEnded(rows) {
+    const violations = rows.filter((row) => isViolation(row) && !row.hasEnded);
+    if (this.filter.verdict === 'open' || !violations.length) return;
+    const open = new Set();
+    for (let before = violations[0].cursor + 1; before;) {
+      const step = await this.search({ verdict: 'open', after: violations.at(-1).cursor, before }).catch(() => undefined);
+      // One entry of a storm may hold thousands.
+      if (!step || open.size > MOST_OPEN) return;
+      step.found.forEach((row) => open.add(row.verdict.id));
+      before = violations.some((row) => !open.has(row.verdict.id)) && step.before;
+    }
+    for (const row of violations) row.hasEnded = !open.has(row.verdict.id);
   }
 
   async addPassers() {

@@ -31,7 +31,7 @@ function results(found) {
     !found.instances.length && found.as_of && card('', notice(none)),
     found.in_doubt && card('In doubt',
       notice(`A gap may have changed this${missing && `, for some ${missing}`}.`, 'warn'), table(gapColumns(), found.gaps)),
-    missing && notice(`A gap may hide other instances. To tell for one, also give ${missing}.`),
+    missing && notice(`Only all keys together show whether a gap hides an instance. To tell for one, also give ${missing}.`),
     found.more && notice('There are more. Give another key to narrow them down.'),
   ];
 }

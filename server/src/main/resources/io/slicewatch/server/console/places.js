@@ -4,10 +4,13 @@ const REMEMBERED = 50;
 
 const left = [];
 
+export let isGoingBack = false;
+
 /** Call it with the new, empty page, before the old one goes. */
 export function changePlace({ oldURL, newURL } = {}, page, signal) {
+  isGoingBack = Boolean(oldURL) && left.at(-1)?.url === newURL;
   if (!oldURL) return;
-  if (left.at(-1)?.url !== newURL) {
+  if (!isGoingBack) {
     left.push({ url: oldURL, link: new URL(newURL).hash, scrollY });
     left.splice(0, left.length - REMEMBERED);
     return;

@@ -25,7 +25,7 @@ function flags(rule) {
     mutePill(rule.mutes),
     rule.waits_for && pill(`waits for ${rule.waits_for}`, 'warn'),
     rule.partial && pill('partly counted', 'warn'),
-    !rule.partial && rule.matches === 0 && rule.instances === 0 && pill('no match since its shards started', 'warn'),
+    !rule.partial && !rule.suspended && rule.matches === 0 && rule.instances === 0 && pill('no match since its shards started', 'warn'),
     rule.undeclared_types.length > 0 && pill(`no source declares ${rule.undeclared_types.join(', ')}`, 'warn'),
     rule.shadow && pill('shadow'),
   ].filter(Boolean);
@@ -35,7 +35,7 @@ const COLUMNS = [
   ['Rule', (rule) => [h('a', { href: route('rule', { name: rule.name }) }, rule.name), flags(rule), h('div', { class: 'muted' }, rule.about)]],
   ['By state', (rule) => counted(rule.instances_by_state)],
   ['Instances', (rule) => total(rule.instances, rule.partial), true],
-  ['Matches', (rule) => total(rule.matches, rule.partial), true],
+  ['Matches', (rule) => (rule.suspended ? '–' : total(rule.matches, rule.partial)), true],
   ['Steps a second', (rule) => total(rule.steps_per_second, rule.partial), true],
   ['Lag', (rule) => total(rule.lag_ms, rule.partial, duration), true],
 ];

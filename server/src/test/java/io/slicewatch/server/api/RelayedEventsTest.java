@@ -107,6 +107,20 @@ class RelayedEventsTest {
   }
 
   @Test
+  void onlyTheItemsOfOneOfThemAreMarkedAsInOrder() {
+    TraceOptions layout =
+        new TraceOptions(
+            "event", "time", null, null, null, null, null, false, null, "all", null, Set.of());
+    String cart = "{\"event\":\"line\",\"items\":[7,8]}";
+
+    Post post = readItems(layout, "{\"all\":[%1$s,%1$s]}".formatted(cart), 1);
+
+    assertThat(post.parts().getFirst().lines())
+        .extracting(Post.Line::traceOffset)
+        .containsExactly(-2, -2, -4, -4);
+  }
+
+  @Test
   void aRecordThatOnlyFailsItsConditionIsNotCalledUndeclared() {
     RelayedEvents read = withCondition(record("New", 1), record("Other", 2));
 
@@ -262,8 +276,12 @@ class RelayedEventsTest {
   /** Reads records of which there is room for only one. */
   private static Post readItems(int records) {
     String json = "{\"event\":\"line\",\"items\":[" + "7,".repeat(999) + "7]}";
+    return readItems(TraceOptions.DEFAULT, json, records);
+  }
+
+  private static Post readItems(TraceOptions layout, String json, int records) {
     RelayedLog log =
-        new RelayedLog("log", 1, null, TraceOptions.DEFAULT, 0, null, null, null, null, null);
+        new RelayedLog("log", 1, null, layout, 0, null, null, null, null, null);
     RuleSet rules = RuleSet.compile("event line each \"items\"(id: key from \"items[]\")");
     return new RelayedEvents(
             new RelayBatch(

@@ -48,7 +48,7 @@ class ItemsOfOneRecordTest extends ClusterScenario {
                     timeNs,
                     Post.ABSENT,
                     false,
-                    -1,
+                    Post.Line.untraced(line.number() / 2),
                     line.offset(),
                     line.length()))
             .toList();

@@ -144,11 +144,22 @@ class RelayedLogsTest {
             List.of(119L, 119L));
   }
 
+  @Test
+  void theObjectsThatOneRecordWrapsAreNotPutInItsOrder() {
+    List<Post.Line> lines = new ArrayList<>();
+    for (long timeNs : new long[] {400, 100, 100}) {
+      lines.add(new Post.Line(0, 0, timeNs, Post.ABSENT, false, -1, lines.size(), 1));
+    }
+    Post.Part wrapped = recordsOfTwoEvents().with(lines);
+
+    assertThat(new RecordOrders(1).split(wrapped, 1000).ordered()).isEmpty();
+  }
+
   /** Their times may be wrong by 5 ns. */
   private static Post.Part recordsOfTwoEvents(long... timesNs) {
     List<Post.Line> lines = new ArrayList<>();
     for (int i = 0; i < 2 * timesNs.length; i++) {
-      lines.add(new Post.Line(i / 2, 0, timesNs[i / 2], Post.ABSENT, false, -1, i, 1));
+      lines.add(new Post.Line(i / 2, 0, timesNs[i / 2], Post.ABSENT, false, Post.Line.untraced(i / 2), i, 1));
     }
     return new Post.Part("log", Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(5, 0, false), lines);
   }
