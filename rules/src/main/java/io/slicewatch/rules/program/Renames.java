@@ -1,5 +1,7 @@
 package io.slicewatch.rules.program;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
 import java.util.ArrayDeque;
@@ -119,6 +121,12 @@ public final class Renames {
 
   /** The events of the newest files that have taken over from this name, at any remove. */
   public Set<String> heirsOf(String name) {
+    Set<String> all = allHeirsOf(name);
+    return all.isEmpty() ? all : all.stream().filter(declared::containsKey).collect(toUnmodifiableSet());
+  }
+
+  /** Also those that have left the files since. */
+  private Set<String> allHeirsOf(String name) {
     return isEmpty || !byName.containsKey(name)
         ? Set.of()
         : heirsByName.computeIfAbsent(name, this::findHeirs);
@@ -137,7 +145,6 @@ public final class Renames {
       }
     }
     found.remove(name);
-    found.removeIf(heir -> !declared.containsKey(heir));
     return Set.copyOf(found);
   }
 
@@ -161,8 +168,8 @@ public final class Renames {
    */
   public boolean covers(Collection<String> names, String type) {
     return names.contains(type)
-        || (!isEmpty && names.stream().anyMatch(name -> heirsOf(name).contains(type)))
-        || (!declared.containsKey(type) && heirsOf(type).stream().anyMatch(names::contains));
+        || (!isEmpty && names.stream().anyMatch(name -> allHeirsOf(name).contains(type)))
+        || (!declared.containsKey(type) && allHeirsOf(type).stream().anyMatch(names::contains));
   }
 
   /**
