@@ -14,4 +14,4 @@ A snapshot lists a rule once for each grade, the longest first, so older ones ar
 
 **Test.** `LateEventsInRacesTest.butOnlyByOneBoundHoweverManyFollowEachOther`, and the seed.
 
-**Left.** Another key's wide bound still counts for the violation's own, and is rounded up to double at most.
+A violation has since got [its own bound](N5602-withdrawn-just-before-a-gap.md), so that of another key no longer counts.

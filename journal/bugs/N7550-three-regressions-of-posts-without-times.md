@@ -26,4 +26,4 @@ State: fixed
 
 **Cost.** A cut is noticed one round trip later. The long waits of a client that was once set aside put more types in doubt than it sends.
 
-**Left.** By the code, a refused body with no line that could be an event never reaches a lane, so its stated wait covers nothing. That case was not run.
+The refused body with no line that could be an event is [N8501](N8501-waits-that-covered-too-little.md).

@@ -13,8 +13,11 @@ Lost entries and a restore no longer count as first events either. In a restored
 
 It can only lengthen a past, and only until the rule has had an event, so it loses no violation of events that the cluster has seen.
 
-**Test.** `FirstDayTest.aRefusedTrialPostIsNoFirstEvent`. All four cases failed before.
+**The same mistake at a change of rules.** A lane also reported the types of every source that was silent or overdue, since it might still bring an earlier event. A bridge with a delay of over 2 s always is, and is awaited on all types unless it names its own.
+So beside one, no rule's past lasted until its first event. Such types are no longer reported. If that earlier event does come, its notice is placed at the start of each rule that awaits it.
+
+**Test.** `FirstDayTest.aRefusedTrialPostIsNoFirstEvent`, all four cases of which failed before, and `norIsASourceThatMayStillBringOne`, whose first did.
 
 **Cost.** One more note for each type, at most.
 
-**Left.** A trial post that is accepted cannot be told from the application's first event. And a source of the rule's types that is silent or overdue just as the rule is applied counts as having begun, since it may still bring an earlier event.
+**What cannot be told.** A trial post that is accepted is the application's first event, for all that the cluster can see.

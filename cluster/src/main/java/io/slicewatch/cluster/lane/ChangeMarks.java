@@ -14,9 +14,11 @@ import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Renames;
+import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,12 +69,18 @@ final class ChangeMarks {
     return programs.latest(map).latest().events().keySet();
   }
 
-  /** Whether a rule's past may last until this type's first event. */
-  boolean awaitsFirstEvent(ClusterMap map, String type) {
+  /** When the rules take effect whose past may last until this type's first event. */
+  LongStream awaitingFirstEvent(ClusterMap map, String type) {
     Change last = map.changes().getLast();
-    return (!last.inForce() && PastTypes.lastUntilFirstEvents(map, last))
-        || programs.latest(map).rules().stream()
-            .anyMatch(rule -> rule.awaitsFirstEvent() && rule.eventNames().contains(type));
+    boolean isPending =
+        !last.inForce()
+            && last.effectiveNs() != Change.UNDECIDED
+            && PastTypes.lastUntilFirstEvents(map, last);
+    return LongStream.concat(
+        isPending ? LongStream.of(last.effectiveNs()) : LongStream.empty(),
+        programs.latest(map).rules().stream()
+            .filter(rule -> rule.awaitsFirstEvent() && rule.eventNames().contains(type))
+            .mapToLong(RuleVersion::fromNs));
   }
 
   Renames renames(ClusterMap map) {
@@ -105,14 +113,28 @@ final class ChangeMarks {
       return;
     }
     long beforeNs = change.effectiveNs() - 1;
-    // Where every type has a past anyway, this tells only whose past need not last any longer.
+    // Where every type has a past anyway, this tells only whose past need not last any longer. An
+    // event that comes after this report ends that past by its notice.
     boolean onlyEvents = PastTypes.lastUntilFirstEvents(map, change);
-    Map<String, Long> used = committed.firstUses().until(beforeNs, onlyEvents);
-    if (!onlyEvents && map.settings().values().containsKey(Settings.RESTORED_FROM)) {
+    Map<String, Long> used = (onlyEvents ? draft : committed).firstUses().until(beforeNs, onlyEvents);
+    boolean unsettled = frontier.commonNs() < beforeNs;
+    unsettled |= !onlyEvents && addUnknown(map, committed, beforeNs, used);
+    if (!unsettled || clock.nowNs() > beforeNs + PATIENCE_NS) {
+      Program program = programs.latest(map);
+      Set<String> types = PastTypes.of(used, program, program.latest());
+      send(new Command.LanePast(lane, change.number(), types, HomeLanes.isNobodysHome(map, draft)));
+    }
+  }
+
+  /** Adds the types that may have had events unheard, and tells whether waiting may show that. */
+  private static boolean addUnknown(
+      ClusterMap map, LaneState committed, long beforeNs, Map<String, Long> used) {
+    if (map.settings().values().containsKey(Settings.RESTORED_FROM)) {
       // The cluster before this one may have accepted events of any type.
       used.put(PastTypes.ANY, 0L);
     }
-    boolean unsettled = frontier.commonNs() < beforeNs;
+    LaneFrontier frontier = committed.frontier();
+    boolean unsettled = false;
     for (Source source : committed.sources()) {
       for (String type : source.ended() ? List.<String>of() : source.awaitedTypes()) {
         if (source.hasOpenGap()) {
@@ -128,11 +150,7 @@ final class ChangeMarks {
         unsettled |= used.putIfAbsent(type, beforeNs) == null;
       }
     }
-    if (!unsettled || clock.nowNs() > beforeNs + PATIENCE_NS) {
-      Program program = programs.latest(map);
-      Set<String> types = PastTypes.of(used, program, program.latest());
-      send(new Command.LanePast(lane, change.number(), types, HomeLanes.isNobodysHome(map, draft)));
-    }
+    return unsettled;
   }
 
   private void send(Command command) {

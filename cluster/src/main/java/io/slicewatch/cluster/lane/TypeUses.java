@@ -6,7 +6,8 @@ import io.slicewatch.wire.Protocol;
 import java.util.Collection;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /**
  * Logs when each event type was first used, which gives later rules a past, and when it had its
@@ -20,13 +21,13 @@ final class TypeUses {
 
   private final EntryDraft draft;
   private final BooleanSupplier isAtFourthLevel;
-  private final Predicate<String> isFirstEventAwaited;
+  private final Function<String, LongStream> awaitingFirstEvent;
 
   TypeUses(
-      EntryDraft draft, BooleanSupplier isAtFourthLevel, Predicate<String> isFirstEventAwaited) {
+      EntryDraft draft, BooleanSupplier isAtFourthLevel, Function<String, LongStream> awaitingFirstEvent) {
     this.draft = draft;
     this.isAtFourthLevel = isAtFourthLevel;
-    this.isFirstEventAwaited = isFirstEventAwaited;
+    this.awaitingFirstEvent = awaitingFirstEvent;
   }
 
   /** Takes a record that is being logged. */
@@ -77,11 +78,14 @@ final class TypeUses {
     if (timeNs >= firstNs) {
       return firstNs;
     }
-    long atNs = Math.max(timeNs, draft.state().frontier().ofType(type) + 1);
-    // The first event to arrive need not be the earliest.
-    if (atNs < firstNs && isFirstEventAwaited.test(type)) {
-      draft.gap(FirstEvents.notice(type, atNs));
-    }
+    long openNs = Math.max(timeNs, draft.state().frontier().ofType(type) + 1);
+    // The first event to arrive need not be the earliest. A rule hears of none before its start.
+    awaitingFirstEvent
+        .apply(type)
+        .map(fromNs -> Math.max(fromNs, openNs))
+        .filter(atNs -> atNs < firstNs)
+        .distinct()
+        .forEach(atNs -> draft.gap(FirstEvents.notice(type, atNs)));
     if (firstNs > uses.useNs(type)) {
       draft.note(new Note.FirstEvent(type, timeNs));
     }

@@ -146,6 +146,32 @@ class FirstDayTest {
     }
   }
 
+  /** It is overdue at the change, as a bridge with a delay always is. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsASourceThatMayStillBringOne(boolean bringsOne) {
+    try (ShardRig rig = cluster(false)) {
+      var slow = rig.source("slow", "charged");
+      rig.run(1);
+      slow.host().pause();
+      if (bringsOne) {
+        slow.emit("charged", Map.of("order", "good"));
+      }
+      rig.run(2);
+      apply(rig, false, false);
+      rig.run(5);
+      slow.host().resume();
+      rig.run(40);
+      var shop = rig.source("shop", "refunded");
+      rig.run(1);
+      shop.emit("refunded", Map.of("order", "first"));
+      rig.run(3);
+
+      assertThat(rig.violated("paid", "order")).hasSize(bringsOne ? 1 : 0);
+      assertThat(suspects(rig)).hasSize(bringsOne ? 0 : 1);
+    }
+  }
+
   private static void refuseACharge(ShardRig rig, boolean hasKeys) {
     Posted lines = new Posted(RuleSet.compile(EVENTS));
     Post post =
