@@ -22,9 +22,10 @@ On 6464c5bd all nine failed, in one run each. **None lost an event or gave a fal
 
 Twenty runs on later builds, of twelve scenarios, lost nothing and gave no false violation either. Three were on 65c82cbc. Six passed, and the others failed only by the last four rows, or as below.
 
+Sources that were born in an outage got 330 to 370 needless `clock` gaps, which was [N8503](bugs/N8503-a-lapse-voids-the-watch-for-slews.md).
+
 Not traced:
 
-- Sources that are born in an outage get 330 to 370 needless `clock` gaps, and alerts about 90 s late. It is the same before and after this work (five runs, of which two were before). Three cores may be the cause.
 - One `status` under mixed faults showed a lag of 105 s and named no wait.
 
 ## The simulator

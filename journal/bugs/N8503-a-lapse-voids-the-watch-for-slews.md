@@ -14,3 +14,4 @@ and its sender stood still for 1.6 s. `Slews` kept only the latest unbroken run,
 **Fix.** It keeps the last 256 lapses, and counts only those between the event and the next reading. A slew in such a lapse is allowed for as before.
 
 **Test.** `ErrorBoundTest.norIfItsAdopterStandsStillForAMoment`, which also checks that each event is within its bounds. All five cases failed before.
+The scenario failed in both runs before, and passed in the one after. Its alerts are still up to 89 s late: 35 s of outage, 30 s of waiting for newcomers, and the backlog on three cores.

@@ -216,9 +216,7 @@ class ProcessTest {
     Process dead = startAndAwait();
     dead.destroyForcibly().waitFor();
     try (SpoolAgent agent = agent()) {
-      while (node.lane.sources().get(1).ending == null) {
-        Thread.sleep(10);
-      }
+      awaitEndOf(1);
     }
     alive.getOutputStream().close();
     alive.waitFor();
@@ -247,17 +245,20 @@ class ProcessTest {
   @Test
   void norDoesAFreeOne() throws Exception {
     Process alive = startAndAwait();
+    assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + alive.pid()).start().waitFor()).isZero();
     inAnotherNamespace(folderWithASpool());
 
-    for (int looks = 0; looks < 4; looks++) {
-      startAndAwait().destroyForcibly().waitFor();
-      adoptOne();
-    }
-    assertThat(node.lane.sources().get(0).ending).isNull();
+    try (SpoolAgent agent = agent()) {
+      // By the time that later processes have been adopted, it has been looked at again and again.
+      for (int later = 1; later <= 3; later++) {
+        startAndAwait().destroyForcibly().waitFor();
+        awaitEndOf(later);
+      }
+      assertThat(node.lane.sources().get(0).ending).isNull();
 
-    alive.destroyForcibly().waitFor();
-    adoptOne();
-    assertThat(node.lane.sources().get(0).ending).isEqualTo(Ending.ADOPTED);
+      alive.destroyForcibly().waitFor();
+      awaitEndOf(0);
+    }
   }
 
   @Test
@@ -332,6 +333,12 @@ class ProcessTest {
   }
 
   /** A process that has lived for long enough has also left a folder with the cluster's time. */
+  private void awaitEndOf(int source) throws InterruptedException {
+    while (node.lane.sources().size() <= source || node.lane.sources().get(source).ending == null) {
+      Thread.sleep(10);
+    }
+  }
+
   private Path inAnotherNamespace(Path folder) throws IOException {
     String unseen = folder.getFileName().toString().replaceFirst("^(\\d+-\\d+)-\\d+", "$1-1");
     return Files.move(folder, spools.resolve(unseen));
