@@ -5,6 +5,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Caveats;
+import io.slicewatch.engine.Chore;
 import io.slicewatch.engine.DueInstance;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Instance;
@@ -36,8 +37,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +71,7 @@ public final class RowEngine implements Engine {
   private final Lookups lookups;
   private final OtherDoubts others;
   private final WatchedRules watchedRules;
+  private final OldDismissals oldDismissals;
   private final Timers timers;
   private final MatchLoop loop;
   private Program program;
@@ -94,6 +98,7 @@ public final class RowEngine implements Engine {
     this.races = new Races(this, windows, caveats);
     this.watchedRules = new WatchedRules(new Doubts(this, range, races));
     this.lookups = new Lookups(this, watchedRules.hooks, races, windows, stepDigests);
+    this.oldDismissals = new OldDismissals(watchedRules.hooks, windows);
     this.others = new DoubtAnswers(races, windows, lookups);
     store.doubtBytes =
         () -> watchedRules.hooks.bytes() + races.bytes() + windows.bytes() + lookups.bytes();
@@ -161,6 +166,11 @@ public final class RowEngine implements Engine {
   }
 
   @Override
+  public void spend(int rule, long steps) {
+    run(rule).spend(steps);
+  }
+
+  @Override
   public boolean isInterrupted(int rule) {
     return interruptions.has(rule);
   }
@@ -194,24 +204,28 @@ public final class RowEngine implements Engine {
     watchedRules.reset(runs.length);
     for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
       int index = rule;
-      runAt(rule, notice.atNs(), () -> lookups.notice(index, notice));
+      Runnable telling = () -> lookups.notice(index, notice);
+      // Look-ups weigh their earlier events against gaps that a later notice would make them
+      // forget.
+      boolean takesTurns = !program.rule(rule).hasLookups();
+      runInTurnsAt(
+          rule, notice.atNs(), takesTurns ? () -> gaps().inTurns(telling) : Chore.atOnce(telling));
     }
   }
 
   @Override
   public void runAt(int rule, long timeNs, Runnable action) {
-    if (interruptions.has(rule) || !tryAt(rule, timeNs, action)) {
-      interruptions.postpone(rule, () -> tryAt(rule, timeNs, action));
-    }
+    runInTurnsAt(rule, timeNs, Chore.atOnce(action));
   }
 
-  private boolean tryAt(int rule, long timeNs, Runnable action) {
-    if (timeNs > BEGINNING && !fireTimers(rule, timeNs - 1)) {
-      return false;
+  private void runInTurnsAt(int rule, long timeNs, Supplier<Chore> action) {
+    Chore earlierTimers = _ -> timeNs == BEGINNING || fireTimers(rule, timeNs - 1);
+    Chore all = earlierTimers.then(action).then(Chore.atOnce(() -> watchedRules.ask(rule)));
+    BooleanSupplier goOn =
+        () -> all.goOn(() -> runs[rule] == null || interruptions.mayReview(runs[rule]));
+    if (interruptions.has(rule) || !goOn.getAsBoolean()) {
+      interruptions.postpone(rule, goOn);
     }
-    action.run();
-    watchedRules.ask(rule);
-    return true;
   }
 
   @Override
@@ -225,6 +239,7 @@ public final class RowEngine implements Engine {
         }
       }
       tidier.afterAdvance(started);
+      oldDismissals.tidy();
       spiller.relieveInPause(timeNs);
     } finally {
       Reference.reachabilityFence(this);
@@ -487,9 +502,9 @@ public final class RowEngine implements Engine {
   }
 
   @Override
-  public void forEachContaining(int rule, Binding binding, Consumer<Instance> visitor) {
+  public Chore walkContaining(int rule, Binding binding, Consumer<Instance> visitor) {
     requireOpen();
-    inspector.forEachContaining(rule, binding, visitor);
+    return inspector.walkContaining(rule, binding, visitor);
   }
 
   @Override
