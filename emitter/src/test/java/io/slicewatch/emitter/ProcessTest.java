@@ -245,7 +245,8 @@ class ProcessTest {
   @Test
   void norDoesAFreeOne() throws Exception {
     Process alive = startAndAwait();
-    assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + alive.pid()).start().waitFor()).isZero();
+    assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + alive.pid()).start().waitFor())
+        .isZero();
     inAnotherNamespace(folderWithASpool());
 
     try (SpoolAgent agent = agent()) {

@@ -24,7 +24,9 @@ final class TypeUses {
   private final Function<String, LongStream> awaitingFirstEvent;
 
   TypeUses(
-      EntryDraft draft, BooleanSupplier isAtFourthLevel, Function<String, LongStream> awaitingFirstEvent) {
+      EntryDraft draft,
+      BooleanSupplier isAtFourthLevel,
+      Function<String, LongStream> awaitingFirstEvent) {
     this.draft = draft;
     this.isAtFourthLevel = isAtFourthLevel;
     this.awaitingFirstEvent = awaitingFirstEvent;
