@@ -8,7 +8,6 @@ Their finds have files in [bugs](bugs/README.md). **The fixes of endings, of the
 | Two scenarios of the record check under a backlog, with a kill and with an outage, failed. Lists lacked instances, which fits the first page's `as_of`. The second also had 53 needless `inconclusive` verdicts, mostly `late`. The other seven were not run | Once each, at a load of over 50 |
 | `can-stop --wait` rightly said no for 100 s, as the twin lost ground. So its script could not finish | The same |
 | Chains of edits and rollbacks had 19 violations that a checker did not expect. It does not model lengthened timers, which all five that were read had | Once |
-| `HandOvers.matching` recalls all of a parent's children from tiles at once. Under 1 GiB free, no tiles are folded | By reading |
 
 A seventh model only read the changes from 32fab7040 to 3ad403aa. Its first lead was a false violation, which is [fixed](bugs/N5200-first-day-blames-the-past.md). These are its others, with the lines of 3ad403aa.
 
@@ -18,13 +17,7 @@ It is [fixed](bugs/N8500-a-gap-counts-as-the-first-event.md).
 
 ## 5. A full disk keeps a tile from being mended (N7801)
 
-**Steps.** Fill both twins' disks down to the controller's reserve. Flip one bit in a tile of each, and name those rows. Both drop their states, as before the fix.
-
-**Cause.** `TileParity.java:99` writes through `TileDisk.java:185`, which asks for room though it only overwrites. The rebuilt bytes are then thrown away, and `TileFile.check` reads the damage again.
-
-**How sure.** Of the path, sure. It takes two faults at once.
-
-**Smallest fix.** Ask for room only for bytes beyond the file's end.
+It is fixed, as [N8553](bugs/N8553-a-full-disk-kept-tiles-from-being-tended.md).
 
 ## 6. The lighter of two rules may be suspended, by its name (N7802)
 

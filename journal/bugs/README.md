@@ -458,14 +458,14 @@ read only by its author.
 | [N1329](N1329-replaced-origin-with-an-unknown-key.md) | fixed | an origin with an unknown key left later matches open, though a sure one had replaced it |
 | [N1330](N1330-partly-late-event-races-only-in-a-replay.md) | fixed | a partly late event races with an earlier step only in a copy that replays |
 | [N1360](N1360-upgrade-makes-a-poster-late.md) | fixed | the upgrade made a poster's first events partly late |
-| [N1361](N1361-doubt-takes-no-turns.md) | partly fixed | work on bindings in doubt is not cut into turns |
+| [N1361](N1361-doubt-takes-no-turns.md) | fixed | work on bindings in doubt is not cut into turns |
 | [N1470](N1470-virtual-hook-is-late.md) | fixed | a shutdown hook on a virtual thread caused a false violation |
 | [N1471](N1471-inspect-shows-the-old-deadline.md) | fixed | `inspect` showed the old deadline after a timer was lengthened |
 | [N1472](N1472-takeover-never-ends.md) | fixed | `kafka` never finished taking over partitions with full windows of IDs |
 | [N1500](N1500-demo-ends-with-an-error.md) | fixed | the demo ended with an error message |
 | [N1520](N1520-leader-that-loses-packets.md) | open | alerts are late while the controller's leader loses packets |
 | [N1521](N1521-every-node-reports-to-each-lane.md) | fixed | under posts without times, every node reports to each lane that takes them |
-| [N1522](N1522-a-parents-set-steps-each-child.md) | open | a parent's `set` costs a step for each child |
+| [N1522](N1522-a-parents-set-steps-each-child.md) | partly fixed | a parent's `set` costs a step for each child |
 | [N1523](N1523-doubt-from-look-ups.md) | partly fixed | doubt from a look-up is wider than it need be |
 | [N1570](N1570-sources-start-on-too-little-cpu.md) | fixed | thousands of sources that start together on half a core do not all connect |
 | [N1590](N1590-waiting-shards-are-cut.md) | fixed | shards that only waited were cut, and the hot one was cut late |
@@ -573,7 +573,7 @@ read only by its author.
 | [N2945](N2945-digests-omit-windows.md) | fixed | twins do not compare their windows, look-ups or races |
 | [N2946](N2946-checkpoints-are-not-read-back.md) | fixed | a checkpoint replaced the last one without having been read |
 | [N2948](N2948-queued-verdicts-in-no-checkpoint.md) | fixed | verdicts that waited in the engine could be lost |
-| [N2952](N2952-dismissals-pile-up.md) | partly fixed | every dismissal stayed in every copy's heap and checkpoint |
+| [N2952](N2952-dismissals-pile-up.md) | fixed | every dismissal stayed in every copy's heap and checkpoint |
 | [N2970](N2970-killed-workers-lose-unsent-events.md) | fixed | without an agent, workers that a pool kills lose their unsent events |
 | [N2972](N2972-team-posts-to-any-address.md) | fixed | a team could have nodes post to their own machines |
 | [N3040](N3040-dropped-sum-stamped-later.md) | fixed | a failure was a violation though a dropped sum may have come first |
@@ -639,7 +639,7 @@ read only by its author.
 | [N4121](N4121-trace-that-starts-with-null.md) | fixed | `check` refuses a trace whose first line is `null` |
 | [N4122](N4122-mistyped-gap-is-dismissed.md) | fixed | dismissing a mistyped gap exits with 0 while a rule waits for a stated delay |
 | [N4123](N4123-replaced-node-exits-with-3.md) | fixed | a replaced node exits with 3 while its successor runs |
-| [N4124](N4124-suspension-forgets-held-violations.md) | partly fixed | a suspension forgot the violations that a gap held back |
+| [N4124](N4124-suspension-forgets-held-violations.md) | fixed | a suspension forgot the violations that a gap held back |
 | [N4125](N4125-scenarios-failed-on-starved-cores.md) | partly fixed | four fault scenarios failed on starved cores |
 | [N4141](N4141-large-post-before-finalize.md) | fixed | a large post before `upgrade finalize` stops checking, and `status` does not say why |
 | [N4160](N4160-unread-field-becomes-required.md) | fixed | a second case makes an unread field required |
@@ -710,8 +710,8 @@ read only by its author.
 | [N6751](N6751-handshakes-hold-every-rule.md) | fixed | a new backup's handshakes held every rule for seconds |
 | [N6752](N6752-slow-machines-skip-their-rehearsal.md) | fixed | the slowest machines skipped their rehearsal |
 | [N6902](N6902-alerts-are-late-after-a-fast-fill.md) | open | alerts are late after a fast fill to 200M instances |
-| [N6956](N6956-twins-differ-during-the-upgrade.md) | partly fixed | twins of two releases differ, and a failure across an edit of a rule with a look-up has no verdict |
 | [N6957](N6957-newcomer-turned-away-is-late.md) | fixed | a source that connected beside a slow link was turned away, and then was late |
+| [N6956](N6956-twins-differ-during-the-upgrade.md) | fixed | twins of two releases differ, and a failure across an edit of a rule with a look-up has no verdict |
 | [N6958](N6958-posts-behind-lost-packets-swap.md) | fixed | posts without times waited behind lost packets, and gave false violations |
 | [N7001](N7001-a-kill-takes-longer-than-in-0.3.0.md) | fixed | a node's kill held events for seconds |
 | [N7010](N7010-a-backlog-suspends-a-sound-rule.md) | fixed | a backlog suspended a sound rule |
@@ -884,3 +884,8 @@ read only by its author.
 | [N7951](N7951-a-twin-pauses-for-a-scout.md) | fixed | a twin paused for a copy that scouted, and neither worked off the backlog |
 | [N8152](N8152-pages-with-mixed-deadlines-are-read-in-every-pass.md) | partly fixed | pages with rows of many ages are read whole in every pass |
 | [N7952](N7952-a-withdrawal-without-evidence-for-a-newcomer.md) | fixed | a violation is withdrawn for a newcomer's late event, and nothing in the run fits |
+| [N8550](N8550-racing-sums-near-a-limit-cost-their-square.md) | fixed | racing sums near a limit cost their square, and the rule was suspended |
+| [N8551](N8551-wrong-times-told-late-withdrew-nothing.md) | fixed | wrong times that were told late left a false violation standing |
+| [N8552](N8552-an-early-violation-had-no-sequence.md) | fixed | a violation that the scout reported stayed open, if it was resolved in the same instant |
+| [N8553](N8553-a-full-disk-kept-tiles-from-being-tended.md) | fixed | on a full disk, tiles were neither mended nor folded |
+| [N8554](N8554-an-unsieved-pass-handed-over-all-at-once.md) | fixed | in a pass that was not sieved, all of a parent's children left the rings in one turn |

@@ -11,6 +11,7 @@ import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,7 +126,7 @@ final class Marker {
       deferredPart = null;
     }
     if (!deferred.isEmpty()) {
-      deferred.drain(this::put);
+      deferred.drain(this::put).finish();
     }
     deferredRoute = null;
   }
@@ -206,14 +207,13 @@ final class Marker {
     deferredPart = () -> notePart(part, trigger, timeNs, errorNs);
     if (isForRows && shape.mayEnd(trigger)) {
       Step step = event.step(shape);
-      rows.forEachContaining(
-          shape.version.index(),
-          part,
+      Consumer<Instance> noteIfEnding =
           row -> {
             if (ends(row, step)) {
               note(row.binding(), row, row.state(), trigger, true, timeNs, errorNs);
             }
-          });
+          };
+      cases.chores.add(() -> rows.walkContaining(shape.version.index(), part, noteIfEnding));
     }
   }
 

@@ -2,10 +2,12 @@ package io.slicewatch.engine.rows;
 
 import static io.slicewatch.engine.rows.RowStore.NONE;
 
+import io.slicewatch.engine.Chore;
 import io.slicewatch.engine.memory.Buckets;
 import io.slicewatch.engine.memory.HashIndex;
 import io.slicewatch.engine.memory.Memory;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,15 +97,17 @@ final class PartialIndex {
     return familySize * (1 + store.partialBytes / PARTIAL_BYTES_PER_STEP);
   }
 
-  /** Visits the rows that {@link #find} found. The visitor must change nothing. */
-  void forEachRow(int found, IntConsumer visitor) {
+  /**
+   * Visits the first row of each list that {@link #find} found. The visitor must change nothing.
+   */
+  void forEachList(int found, IntConsumer visitor) {
     if (!RowStore.isTag(found)) {
-      forEachFrom(found, visitor);
+      visitor.accept(found);
       return;
     }
     for (Group first : family(found).groups) {
       for (Group group = first; group != null; group = group.next) {
-        forEachFrom(group.head, visitor);
+        visitor.accept(group.head);
       }
     }
   }
@@ -112,6 +116,12 @@ final class PartialIndex {
     for (int ref = first; ref != NONE; ref = next(store.address(ref))) {
       visitor.accept(ref);
     }
+  }
+
+  Chore walkFrom(int first, IntConsumer visitor) {
+    return Chore.over(
+        IntStream.iterate(first, ref -> ref != NONE, ref -> next(store.address(ref))).iterator(),
+        visitor::accept);
   }
 
   @Nullable Group movedGroup(long address) {

@@ -4,6 +4,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.rules.ast.Rule;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +79,16 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
       log.read(in);
     }
     doubt.readTail(in);
+  }
+
+  /** The IDs of the drops that an entry of the map names. */
+  static LongStream dropsIn(Binding key, byte[] value, WindowPlan plan, SpillingMap map) {
+    if ((key.mask() & CHUNK_KEY) != 0) {
+      return LongStream.empty();
+    }
+    BindingWindows copy = new BindingWindows(key, plan, map);
+    copy.read(value);
+    return copy.doubt.drops.stream().mapToLong(GapNotice::gapId);
   }
 
   /** Whether a step surely takes no line, whatever its windows truly hold. */

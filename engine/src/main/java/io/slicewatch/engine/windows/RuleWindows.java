@@ -2,6 +2,7 @@ package io.slicewatch.engine.windows;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Chore;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
@@ -25,6 +26,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -327,21 +330,11 @@ final class RuleWindows {
           doubt.frozenNs == WindowDoubt.NO_TIME || id == doubt.freezingEventId ? id : 0;
       doubt.frozenNs = step.timeNs;
     }
-    if (doubt.wasLiveAtEdit && lingersAt(step)) {
+    if (doubt.wasLiveAtEdit
+        && !step.isDropped
+        && step.timeNs <= plan.version.windowsLingerUntilNs()) {
       LingeringWindows.judge(engine, plan, step, block, event, sink);
     }
-  }
-
-  /** See {@link Windows#follow}. The step must just have been reached. */
-  void follow(WindowStep step, EventBlock block, int event) {
-    if (!step.owner.doubt.wasLiveAtEdit && lingersAt(step)) {
-      step.owner.doubt.wasLiveAtEdit = true;
-      LingeringWindows.judge(engine, plan, step, block, event, sink);
-    }
-  }
-
-  private boolean lingersAt(WindowStep step) {
-    return !step.isDropped && step.timeNs <= plan.version.windowsLingerUntilNs();
   }
 
   private boolean mintsAfterGap(Route route, long earliestNs, RuleGaps gaps) {
@@ -376,6 +369,13 @@ final class RuleWindows {
   private long mintedNs(Binding parent, long nowNs) {
     long mintedNs = copyOf(parent).doubt.mintedNs;
     return nowNs <= Times.plus(mintedNs, plan.mintKeptNs()) ? mintedNs : WindowDoubt.NO_TIME;
+  }
+
+  /** Finds the IDs of some of the drops that stored bindings name. */
+  Chore findDrops(LongPredicate isWanted, LongConsumer taker) {
+    return map.walkChosen(
+        (key, value) -> BindingWindows.dropsIn(key, value, plan, map).anyMatch(isWanted),
+        key -> copyOf(key).doubt.drops.forEach(drop -> taker.accept(drop.gapId())));
   }
 
   private BindingWindows copyOf(Binding binding) {

@@ -2,6 +2,7 @@ package io.slicewatch.engine.windows;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.Chore;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
@@ -10,6 +11,7 @@ import io.slicewatch.engine.StepDigests;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.engine.gaps.RuleShape;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.rules.program.Frame;
@@ -20,6 +22,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -124,17 +128,24 @@ public final class Windows {
         : List.of();
   }
 
-  /** Has a replaced text follow a step's key, as if its windows had been in use at the edit. */
-  public void follow(int rule, WindowStep step, EventBlock block, int event) {
-    of(rule).follow(step, block, event);
+  /** Whether a replaced text still follows keys whose windows were in use at the edit. */
+  public boolean lingers(int rule) {
+    return keys(rule) > 0
+        && engine.cutNs(rule) < engine.program().rule(rule).windowsLingerUntilNs();
   }
 
-  /** Whether a replaced text still follows such keys, or a look-up may yet bring one. */
-  public boolean lingers(int rule) {
-    RuleVersion text = engine.program().rule(rule);
-    RuleWindows windows = byRule.get(rule);
-    return ((windows != null && windows.map.size() > 0) || (text.hasWindows() && text.hasLookups()))
-        && engine.cutNs(rule) < text.windowsLingerUntilNs();
+  /** Finds, among some gaps, those whose dismissal would still change a binding's doubt. */
+  public Chore findNamedGaps(LongPredicate isWanted, LongConsumer taker) {
+    for (RuleVersion version : engine.program().rules()) {
+      if (version.hasWindows() && engine.cutNs(version.index()) < version.untilNs()) {
+        taker.accept(RuleGaps.unsureId(version));
+        taker.accept(RuleGaps.unnamedDropsId(version));
+      }
+    }
+    return Chore.inOrder(
+        List.copyOf(byRule.values()).stream()
+            .<Supplier<Chore>>map(each -> () -> each.findDrops(isWanted, taker))
+            .iterator());
   }
 
   /** Hears that a rule's cut has moved. No address of a row may be held. */

@@ -1,6 +1,7 @@
 package io.slicewatch.rules.program;
 
 import io.slicewatch.rules.HandoverSteps;
+import io.slicewatch.rules.InheritedLookups;
 import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.ast.Rule;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * versions or routes must not ask for those of a version that has stopped.
  */
 public final class RuleVersion {
+  /** Stands for no version, in place of an index. */
+  public static final int NONE = -1;
+
   final VersionHistory history;
 
   private final int index;
@@ -256,6 +261,11 @@ public final class RuleVersion {
     return history.suspension;
   }
 
+  /** Whether its rule's suspension stopped it. Only the newest text has the {@link #suspension}. */
+  public boolean endsBySuspension() {
+    return history.endsBySuspension;
+  }
+
   /** The time at which its rule was removed, if it was still running then. */
   public long removedNs() {
     return history.removedNs;
@@ -315,6 +325,21 @@ public final class RuleVersion {
 
   public boolean hasLookups() {
     return !written.lookups().isEmpty();
+  }
+
+  /** The version that {@linkplain InheritedLookups takes over} its look-ups, or {@link #NONE}. */
+  public int heir() {
+    return history.heir;
+  }
+
+  /**
+   * How far this version may go, given every version's cut. An heir starts only once the version
+   * that it replaces has passed the edit.
+   */
+  public long limitNs(IntToLongFunction cutNs) {
+    return history.forebear != NONE && cutNs.applyAsLong(history.forebear) < fromNs
+        ? fromNs - 1
+        : Long.MAX_VALUE;
   }
 
   /** Whether it gets each event that another version does, and can be changed by it if that can. */
