@@ -98,7 +98,8 @@ final class InspectCommand implements Callable<Integer> {
                   .formatted(text(result.path("as_of")))
               : "The rule has judged nothing yet.");
     } else if (result.path("more").asBoolean()) {
-      System.err.println("There are more. " + (all ? "Give" : "Raise --limit, or give") + " more keys.");
+      System.err.println(
+          "There are more. " + (all ? "Give" : "Raise --limit, or give") + " more keys.");
     }
     JsonNode instances = result.path("instances");
     if (result.path("in_doubt").asBoolean()

@@ -82,7 +82,8 @@ class ConsoleListsTest {
     String command = printed.replaceFirst("^slicewatch ", "").replaceFirst(" --note.*", "");
     Assertions.assertThat(command).contains("--cluster " + nodes.getFirst());
     for (String note : List.of("seen", "first line\nsecond line")) {
-      Processes.slicewatch((command.replace(' ', '|') + "|--note|" + note).split("\\|", -1)).outIfOk();
+      Processes.slicewatch((command.replace(' ', '|') + "|--note|" + note).split("\\|", -1))
+          .outIfOk();
       assertThat(page.locator(".notice bdi").last()).hasText(note);
     }
     emit(1, "{'event':'mend','pump':'w1'}");

@@ -380,7 +380,9 @@ final class Members {
     opened.set(parent);
   }
 
-  /** Whether a path that could not be read leads into a number, or text with nothing of an object. */
+  /**
+   * Whether a path that could not be read leads into a number, or text with nothing of an object.
+   */
   boolean leadsIntoPlainValue(int id) {
     return memberById[id] == ABSENT
         && Arrays.stream(parentsById[id])

@@ -251,7 +251,8 @@ public record Post(
    *
    * @param number its place in the whole post, from 0
    * @param lost whether it has only its keys
-   * @param traceOffset where its trace ID is among the values, or negative. See {@link #isOfOneObjectWith}
+   * @param traceOffset where its trace ID is among the values, or negative. See {@link
+   *     #isOfOneObjectWith}
    * @param offset where its values are. In a refused post it is -1 if not even the keys could be
    *     read, and the line may then stand for many events
    * @param tagGiver in a relayed line with no tag, it may instead hold an ID: see {@link #withId}
@@ -308,7 +309,9 @@ public record Post(
       return new Line(number, schema, timeNs, noTagNs, lost, traceOffset, offset, length, giver);
     }
 
-    /** The trace offset for the events of one object that has no trace ID. Any number tells which. */
+    /**
+     * The trace offset for the events of one object that has no trace ID. Any number tells which.
+     */
     public static int untraced(int object) {
       return -2 - object;
     }

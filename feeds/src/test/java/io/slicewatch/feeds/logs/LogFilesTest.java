@@ -71,7 +71,7 @@ class LogFilesTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
- quoteCharacter = '`',
+      quoteCharacter = '`',
       textBlock =
           """
           "GET /orders/{id} 200"         | 0

@@ -107,7 +107,8 @@ final class TailRig implements Nodes, AutoCloseable {
     pass(Duration.ofMillis(100));
     if (relay == null) {
       TraceOptions layout =
-          new TraceOptions(eventColumn, "time", sourceColumn, "none", "none", null, null, false, null);
+          new TraceOptions(
+              eventColumn, "time", sourceColumn, "none", "none", null, null, false, null);
       TailSettings settings =
           new TailSettings(
               "logs",

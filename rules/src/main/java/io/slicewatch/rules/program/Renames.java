@@ -122,7 +122,9 @@ public final class Renames {
   /** The events of the newest files that have taken over from this name, at any remove. */
   public Set<String> heirsOf(String name) {
     Set<String> all = allHeirsOf(name);
-    return all.isEmpty() ? all : all.stream().filter(declared::containsKey).collect(toUnmodifiableSet());
+    return all.isEmpty()
+        ? all
+        : all.stream().filter(declared::containsKey).collect(toUnmodifiableSet());
   }
 
   /** Also those that have left the files since. */

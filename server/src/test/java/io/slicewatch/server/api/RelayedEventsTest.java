@@ -280,8 +280,7 @@ class RelayedEventsTest {
   }
 
   private static Post readItems(TraceOptions layout, String json, int records) {
-    RelayedLog log =
-        new RelayedLog("log", 1, null, layout, 0, null, null, null, null, null);
+    RelayedLog log = new RelayedLog("log", 1, null, layout, 0, null, null, null, null, null);
     RuleSet rules = RuleSet.compile("event line each \"items\"(id: key from \"items[]\")");
     return new RelayedEvents(
             new RelayBatch(

@@ -159,7 +159,9 @@ class RelayedLogsTest {
   private static Post.Part recordsOfTwoEvents(long... timesNs) {
     List<Post.Line> lines = new ArrayList<>();
     for (int i = 0; i < 2 * timesNs.length; i++) {
-      lines.add(new Post.Line(i / 2, 0, timesNs[i / 2], Post.ABSENT, false, Post.Line.untraced(i / 2), i, 1));
+      lines.add(
+          new Post.Line(
+              i / 2, 0, timesNs[i / 2], Post.ABSENT, false, Post.Line.untraced(i / 2), i, 1));
     }
     return new Post.Part("log", Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(5, 0, false), lines);
   }
