@@ -18,9 +18,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * A one-line rule's duration is lengthened, shortened and rolled back, a dozen times. Each violation
- * must be true by the plain words of the text in force, or if it says so, of an earlier one. No
- * machine is run to find that out.
+ * A one-line rule's duration is lengthened, shortened and rolled back, a dozen times. Each
+ * violation must be true by the plain words of the text in force, or if it says so, of an earlier
+ * one. No machine is run to find that out.
  */
 class ChainsOfEditsTest {
   private static final long MS = 1_000_000;
@@ -42,19 +42,22 @@ class ChainsOfEditsTest {
 
     RuleSet rule(long durationNs) {
       return RuleSet.compile(
-          "event a(k: key) event b(k: key) rule r per k { expect %s %dms }".formatted(words, durationNs / MS));
+          "event a(k: key) event b(k: key) rule r per k { expect %s %dms }"
+              .formatted(words, durationNs / MS));
     }
 
     /** Takes the type of each of a key's events, by time. */
     boolean isBroken(NavigableMap<Long, String> events, long nowNs, long durationNs) {
       boolean beganThen = "a".equals(events.get(nowNs - durationNs));
-      List<String> since = List.copyOf(events.subMap(nowNs - durationNs, false, nowNs, true).values());
+      List<String> since =
+          List.copyOf(events.subMap(nowNs - durationNs, false, nowNs, true).values());
       return switch (this) {
         case FOLLOWED -> beganThen && !since.contains("b");
         case EVERY -> beganThen && !since.contains("a");
         case NONE_AFTER -> "b".equals(events.get(nowNs)) && since.contains("a");
         case ONLY_AFTER -> "b".equals(events.get(nowNs)) && !since.contains("a");
-        case AT_MOST -> "a".equals(events.get(nowNs)) && since.stream().filter("a"::equals).count() > 2;
+        case AT_MOST ->
+            "a".equals(events.get(nowNs)) && since.stream().filter("a"::equals).count() > 2;
       };
     }
   }
@@ -62,7 +65,8 @@ class ChainsOfEditsTest {
   @ParameterizedTest
   @EnumSource
   void everyViolationIsTrueOfItsText(Form form) {
-    assertThat(RandomCase.seeds(60).mapToLong(seed -> checkedViolations(form, seed)).sum()).isGreaterThan(200);
+    assertThat(RandomCase.seeds(60).mapToLong(seed -> checkedViolations(form, seed)).sum())
+        .isGreaterThan(200);
   }
 
   private static long checkedViolations(Form form, int seed) {
@@ -72,10 +76,16 @@ class ChainsOfEditsTest {
     for (int i = 0; i < EVENTS; i++) {
       // No two events are a whole number of milliseconds apart, so none meets a deadline.
       long timeNs = RandomCase.START_NS + i * tickNs + i + 1;
-      trace.add(TraceEvent.of(random.nextInt(3) == 0 ? "b" : "a", "app", timeNs, Map.of("k", "k" + random.nextInt(4))));
+      trace.add(
+          TraceEvent.of(
+              random.nextInt(3) == 0 ? "b" : "a",
+              "app",
+              timeNs,
+              Map.of("k", "k" + random.nextInt(4))));
     }
     NavigableMap<Long, Long> durationsNs = new TreeMap<>(Map.of(Long.MIN_VALUE, 6 * tickNs));
-    List<AppliedRules> history = new ArrayList<>(List.of(AppliedRules.always(form.rule(6 * tickNs))));
+    List<AppliedRules> history =
+        new ArrayList<>(List.of(AppliedRules.always(form.rule(6 * tickNs))));
     for (int tick : random.ints(EDITS, 0, EVENTS).sorted().distinct().toArray()) {
       long editNs = RandomCase.START_NS + tick * tickNs;
       long durationNs = random.nextInt(1, 6) * 3 * tickNs;
@@ -83,7 +93,9 @@ class ChainsOfEditsTest {
       history.add(new AppliedRules(form.rule(durationNs), editNs, Set.of("a", "b")).lengthening());
     }
     List<Verdict> violations =
-        Fleet.plain(Program.of(history, seed)).run(Input.accepted(trace), trace.getLast().timeNs() + 20 * tickNs).stream()
+        Fleet.plain(Program.of(history, seed))
+            .run(Input.accepted(trace), trace.getLast().timeNs() + 20 * tickNs)
+            .stream()
             .filter(Verdict::isViolation)
             .toList();
     for (Verdict violation : violations) {
@@ -91,7 +103,8 @@ class ChainsOfEditsTest {
       trace.stream()
           .filter(event -> violation.binding().equals(event.fields()))
           .forEach(event -> events.put(event.timeNs(), event.type()));
-      Stream<Long> latestFirst = durationsNs.headMap(violation.timeNs(), true).sequencedValues().reversed().stream();
+      Stream<Long> latestFirst =
+          durationsNs.headMap(violation.timeNs(), true).sequencedValues().reversed().stream();
       assertThat(violation.rule().oldText() ? latestFirst.skip(1) : latestFirst.limit(1))
           .as("the durations that may be meant by %s, with seed %d", violation.toJson(), seed)
           .anyMatch(durationNs -> form.isBroken(events, violation.timeNs(), durationNs));

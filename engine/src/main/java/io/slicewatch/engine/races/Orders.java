@@ -1,10 +1,9 @@
 package io.slicewatch.engine.races;
 
-import java.util.BitSet;
-
 import io.slicewatch.rules.ast.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,9 @@ final class Orders {
   /** Where timers start timers, each scenario costs steps for as long as the doubt lasts. */
   private static final int MOST_RUNNING_SCENARIOS = 48;
 
-  /** A timer that may fire before any event adds a scenario with each, whose deadline is its own. */
+  /**
+   * A timer that may fire before any event adds a scenario with each, whose deadline is its own.
+   */
   private static final int MOST_BESIDE_AN_OPEN_TIMER = 16;
 
   /**
@@ -99,7 +100,8 @@ final class Orders {
 
   /** If scenarios are too many, forgets their variables, and if need be when their timers fire. */
   private List<Scenario> fewer(List<Scenario> scenarios) {
-    List<Scenario> vaguer = scenarios.size() > MOST_BESIDE_AN_OPEN_TIMER ? likeOpenTimers(scenarios) : scenarios;
+    List<Scenario> vaguer =
+        scenarios.size() > MOST_BESIDE_AN_OPEN_TIMER ? likeOpenTimers(scenarios) : scenarios;
     if (vaguer.size() > mostScenarios) {
       vaguer = blurred(vaguer, InstanceState::withoutVariables);
     }
@@ -115,9 +117,16 @@ final class Orders {
     for (int level = 0; level <= scenarios.getFirst().top(); level++) {
       int at = level;
       BitSet states = new BitSet();
-      scenarios.stream().map(each -> each.instances()[at]).filter(InstanceState::hasOpenTimer).forEach(open -> states.set(open.state()));
-      UnaryOperator<InstanceState> blur = each -> each.isLive() && states.get(each.state()) ? each.withOpenTimer() : each;
-      vaguer = states.isEmpty() ? vaguer : ScenarioSet.map(vaguer, each -> each.with(at, blur.apply(each.instances()[at])));
+      scenarios.stream()
+          .map(each -> each.instances()[at])
+          .filter(InstanceState::hasOpenTimer)
+          .forEach(open -> states.set(open.state()));
+      UnaryOperator<InstanceState> blur =
+          each -> each.isLive() && states.get(each.state()) ? each.withOpenTimer() : each;
+      vaguer =
+          states.isEmpty()
+              ? vaguer
+              : ScenarioSet.map(vaguer, each -> each.with(at, blur.apply(each.instances()[at])));
     }
     return vaguer;
   }

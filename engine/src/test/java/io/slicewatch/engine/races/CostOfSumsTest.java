@@ -50,10 +50,17 @@ final class CostOfSumsTest {
     assertThat(run.steps).isLessThan(20 * SUMS);
   }
 
-  /** Such a race is not tried, and among all that it may leave is a fresh instance, at the limit. */
+  /**
+   * Such a race is not tried, and among all that it may leave is a fresh instance, at the limit.
+   */
   @Test
   void andOneThatSomeOrderMayOverdraw() {
-    Run run = run("on pay if total + n < 0 fail \"overdrawn\"", i -> i == 0 ? 900 : i / 2 % 2 == 0 ? -2 : 2, 10, 10);
+    Run run =
+        run(
+            "on pay if total + n < 0 fail \"overdrawn\"",
+            i -> i == 0 ? 900 : i / 2 % 2 == 0 ? -2 : 2,
+            10,
+            10);
 
     assertThat(run.verdicts).isEmpty();
     assertThat(run.steps).isLessThan(10 * SUMS);
@@ -62,7 +69,11 @@ final class CostOfSumsTest {
   @Test
   void failuresFarBeyondTheLimitAreNotWeighedAgainstEachRacer() {
     Run run =
-        run("on pay if total + n > -1000000 set total = total + n fail \"over\"", CostOfSumsTest::payment, 50, 50);
+        run(
+            "on pay if total + n > -1000000 set total = total + n fail \"over\"",
+            CostOfSumsTest::payment,
+            50,
+            50);
 
     assertThat(run.verdicts).hasSize(SUMS).allMatch(Verdict::isViolation);
     assertThat(run.turns).isLessThan(10);
@@ -71,7 +82,11 @@ final class CostOfSumsTest {
   @Test
   void thoseNearItAreWeighedInTurnsAndDoNotCountTowardsASuspension() {
     Run run =
-        run("on pay if total + n > 150000 set total = total + n fail \"over\"", CostOfSumsTest::payment, 50, 50);
+        run(
+            "on pay if total + n > 150000 set total = total + n fail \"over\"",
+            CostOfSumsTest::payment,
+            50,
+            50);
 
     assertThat(run.verdicts).hasSizeGreaterThan(900);
     assertThat(run.turns).isGreaterThan(20);
