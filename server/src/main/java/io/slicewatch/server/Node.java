@@ -13,6 +13,7 @@ import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.server.api.Api;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.LimitedTokens;
+import io.slicewatch.server.api.PostWarmUp;
 import io.slicewatch.server.console.Console;
 import io.slicewatch.server.delivery.Couriers;
 import io.slicewatch.server.delivery.DestinationRoutes;
@@ -155,6 +156,9 @@ public final class Node {
         newer -> {
           if (revocations != null) {
             revocations.follow(newer);
+          }
+          if (map == null) {
+            PostWarmUp.startInBackground();
           }
           map = newer;
           runtime.peers().setFolders(newer.members());
