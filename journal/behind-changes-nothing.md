@@ -15,7 +15,7 @@ On 6464c5bd all nine failed, in one run each. **None lost an event or gave a fal
 | Needless `late` in the middle of a run, in four scenarios | [N8250](bugs/N8250-a-stated-wait-counts-twice.md) | Fixed |
 | 443 `crowded` after a pause | N8250 gave one post a bound of 1.8 s | Not seen since |
 | Four withdrawals and two 429s, under mixed faults | A stated wait, with the uncertainty of a paused node. The 429s came in a partition and a pause | Not seen in two later runs |
-| `late` in a run's first second | A type's first post on a cold node is a newcomer, as the manual says | **Most runs still fail by this.** The check was not loosened |
+| `late` in a run's first second | A type's first post on a cold node is a newcomer, as the manual says | Most runs failed by this, and the check was not loosened. [N8505](bugs/N8505-a-cold-nodes-first-post-is-late.md) has since halved that post's time |
 | A few `race` suspects | A deadline's bound is rounded up to a power of two | As documented |
 | A resolution that came twice | It is stored again for each violation that is stored after it: 30 times in one run | As documented |
 | A twin over 45 s behind | It rests while its leader is late | As documented, up to three minutes |
