@@ -24,7 +24,8 @@ public final class PostWarmUp {
       event order(id: key, amount: int)
       rule once per id { expect order at most once }
       """;
-  private static final byte[] BODY = "{\"event\":\"order\",\"id\":\"a\",\"amount\":1}".getBytes(UTF_8);
+  private static final byte[] BODY =
+      "{\"event\":\"order\",\"id\":\"a\",\"amount\":1}".getBytes(UTF_8);
 
   private PostWarmUp() {}
 
