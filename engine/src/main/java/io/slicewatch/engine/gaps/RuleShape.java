@@ -72,6 +72,11 @@ public final class RuleShape {
   /** Where only a {@link QuietKeys} can end doubt, how long that takes. Otherwise it is never. */
   final long quietNs;
 
+  /** See {@link LastEvents}. */
+  final long memoryNs;
+
+  final boolean staysInFirstState;
+
   private final List<Route> mintingRoutes;
   private final int[] maskByTrigger;
   private final long[] bitByTrigger;
@@ -80,7 +85,6 @@ public final class RuleShape {
   private final long[] staysNs;
   private final Arrows allArrows;
   private final Arrows timerArrows;
-  private final boolean staysInFirstState;
   private final long longestStayNs;
   private final long lifetimeNs;
   private final long quietLifetimeNs;
@@ -149,6 +153,7 @@ public final class RuleShape {
     this.lifetimeNs = longestLifeNs(arrows(Cause.ALL_TYPES));
     this.quietLifetimeNs = longestLifeNs(arrows(0));
     this.quietNs = quietLifetimeNs == Timer.NEVER ? longestLifeNs(timerArrows) : Timer.NEVER;
+    this.memoryNs = LastEvents.memoryNs(this);
   }
 
   /**
@@ -405,12 +410,15 @@ public final class RuleShape {
 
   /** Returns until when a writer with this mask, at a time, can bear on the rows that open. */
   long partEndNs(int mask, long timeNs) {
-    RuleShape then =
-        version.addedWaitNs(timeNs, version.nextEditNs() - 1) == 0
-            ? this
-            : earlier.computeIfAbsent(version.asOf(timeNs), RuleShape::new);
-    long lifeNs = Value.later(then.lifeAfterPartNs(mask), 2L * Protocol.MAX_ERROR_NS);
+    long lifeNs = Value.later(asOf(timeNs).lifeAfterPartNs(mask), 2L * Protocol.MAX_ERROR_NS);
     return version.prolongedNs(timeNs, Value.later(timeNs, lifeNs));
+  }
+
+  /** Returns this without the timers that are lengthened after a time. */
+  RuleShape asOf(long timeNs) {
+    return version.addedWaitNs(timeNs, version.nextEditNs() - 1) == 0
+        ? this
+        : earlier.computeIfAbsent(version.asOf(timeNs), RuleShape::new);
   }
 
   private long lifeAfterPartNs(int mask) {

@@ -1,5 +1,11 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.Times;
+
+import io.slicewatch.wire.Protocol;
+
+import io.slicewatch.rules.program.Timer;
+
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
@@ -277,8 +283,20 @@ final class Timeline {
     return false;
   }
 
-  /** Whether gaps allow a cause, but all ended before a step and moved only events that read. */
+  /** Whether gaps that allow a cause cannot have changed a step all the same. */
   boolean spares(long stepNs, Cause cause, RuleShape shape) {
+    return areForgottenBy(stepNs, shape) || onlyMovedReaders(stepNs, cause, shape);
+  }
+
+  private boolean areForgottenBy(long stepNs, RuleShape shape) {
+    long memoryNs = shape.asOf(stepNs).memoryNs;
+    Cause remembered = new Cause(Cause.ALL_TYPES, Times.plus(stepNs, -memoryNs), stepNs);
+    // A replaced text starts no instance, so there an event's effect depends on what it meets.
+    return memoryNs != Timer.NEVER && stepNs < shape.version.drainFromNs() && !allows(remembered.widened(2L * Protocol.MAX_ERROR_NS));
+  }
+
+  /** Whether they all ended before a step, and moved only events that read. */
+  private boolean onlyMovedReaders(long stepNs, Cause cause, RuleShape shape) {
     return closed.stream().anyMatch(entry -> entry.reach.overlaps(cause))
         && openByTypes.values().stream().noneMatch(same -> same.first().reach.overlaps(cause))
         && closed.stream()

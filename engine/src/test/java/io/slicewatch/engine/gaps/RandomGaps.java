@@ -97,6 +97,14 @@ final class RandomGaps {
     }
   }
 
+  /** Adds a short gap that stays open for long. */
+  void addDeathThatIsToldLate() {
+    Gap gap = gap(given.someTimeNs());
+    long untilNs = gap.fromNs() + given.tickNs * random.nextInt(3);
+    long newsNs = untilNs + given.tickNs * random.nextInt(1, 30);
+    hide(gap, untilNs, new Opened(gap.fromNs(), gap), new Ended(newsNs, gap.id(), untilNs, false));
+  }
+
   /** Adds an overflow that may be long. One that is dismissed at some later time held nothing. */
   void addOverflow(boolean isDismissed) {
     Gap shape = gap(given.someTimeNs());
