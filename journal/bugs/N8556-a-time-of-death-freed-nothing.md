@@ -13,6 +13,6 @@ That is a further way for a step to be a violation, and narrows no stored cause.
 
 **Not used.** Narrowing the cause for every rule. A hidden event can act through later accepted ones, and those may have left no mark while the silence seemed to allow for them.
 
-**Test.** `LastEventsTest.whatLooksBackNoFurtherThanTheDeathIsAViolation` failed before. Its search for false violations has five such rules, and four that are nearly such.
+**Test.** `LastEventsTest.whatLooksBackNoFurtherThanTheDeathIsAViolation` failed before. Its search for false violations has five such rules, and four that are nearly such. It passed 4,000 seeds. With every rule taken for such a one, 3 of 2,000 fail.
 
 **Left.** In other rules a time of death frees only the suspects whose instance, or whose doubt, began after it. During the upgrade, a twin of 0.4.0 still holds these back.

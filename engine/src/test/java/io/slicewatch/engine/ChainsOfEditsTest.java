@@ -88,7 +88,7 @@ class ChainsOfEditsTest {
         new ArrayList<>(List.of(AppliedRules.always(form.rule(6 * tickNs))));
     for (int tick : random.ints(EDITS, 0, EVENTS).sorted().distinct().toArray()) {
       long editNs = RandomCase.START_NS + tick * tickNs;
-      long durationNs = random.nextInt(1, 6) * 3 * tickNs;
+      long durationNs = 3 * tickNs * random.nextInt(1, 6);
       durationsNs.put(editNs, durationNs);
       history.add(new AppliedRules(form.rule(durationNs), editNs, Set.of("a", "b")).lengthening());
     }

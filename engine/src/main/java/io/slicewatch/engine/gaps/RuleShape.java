@@ -410,15 +410,15 @@ public final class RuleShape {
 
   /** Returns until when a writer with this mask, at a time, can bear on the rows that open. */
   long partEndNs(int mask, long timeNs) {
-    long lifeNs = Value.later(asOf(timeNs).lifeAfterPartNs(mask), 2L * Protocol.MAX_ERROR_NS);
+    RuleShape then = version.addedWaitNs(timeNs, version.nextEditNs() - 1) == 0 ? this : asOf(timeNs);
+    long lifeNs = Value.later(then.lifeAfterPartNs(mask), 2L * Protocol.MAX_ERROR_NS);
     return version.prolongedNs(timeNs, Value.later(timeNs, lifeNs));
   }
 
-  /** Returns this without the timers that are lengthened after a time. */
+  /** Returns this without the edits after a time. */
   RuleShape asOf(long timeNs) {
-    return version.addedWaitNs(timeNs, version.nextEditNs() - 1) == 0
-        ? this
-        : earlier.computeIfAbsent(version.asOf(timeNs), RuleShape::new);
+    RuleVersion then = version.asOf(timeNs);
+    return then.equals(version) ? this : earlier.computeIfAbsent(then, RuleShape::new);
   }
 
   private long lifeAfterPartNs(int mask) {

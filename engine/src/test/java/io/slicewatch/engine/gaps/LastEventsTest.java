@@ -48,7 +48,8 @@ class LastEventsTest extends Scenarios {
   }
 
   static IntStream seeds() {
-    return RandomCase.seeds(20 * BODIES.size());
+    // With the last two, the search finds the fault if every rule is taken for such a one.
+    return IntStream.concat(RandomCase.seeds(20 * BODIES.size()), IntStream.of(367, 1691));
   }
 
   @ParameterizedTest
