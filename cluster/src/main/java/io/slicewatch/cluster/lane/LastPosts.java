@@ -21,11 +21,14 @@ public record LastPosts(Map<String, Long> nsByType, long othersNs) {
 
   private static final int MOST_TYPES = 64;
 
-  /** One post. If it names no types, it stands for all. */
+  /** One post. If it names no types, or very many, it stands for all. */
   static LastPosts of(Collection<String> types, long arrivalNs) {
+    if (types.isEmpty() || types.size() > MOST_TYPES) {
+      return new LastPosts(Map.of(), arrivalNs);
+    }
     Map<String, Long> nsByType = new TreeMap<>();
     types.forEach(type -> nsByType.put(type, arrivalNs));
-    return new LastPosts(nsByType, types.isEmpty() ? arrivalNs : 0);
+    return new LastPosts(nsByType, 0);
   }
 
   /** Releases before 0.5.0 tell only the latest time. */

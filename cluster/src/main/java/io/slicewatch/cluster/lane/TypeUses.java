@@ -88,7 +88,7 @@ final class TypeUses {
         .filter(atNs -> atNs < firstNs)
         .distinct()
         .forEach(atNs -> draft.gap(FirstEvents.notice(type, atNs)));
-    if (firstNs > uses.useNs(type)) {
+    if (uses.eventsByType().containsKey(type)) {
       draft.note(new Note.FirstEvent(type, timeNs));
     }
     if (timeNs < uses.useNs(type)) {

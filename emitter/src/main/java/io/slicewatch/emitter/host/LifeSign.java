@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.ConnectException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -70,8 +71,8 @@ final class LifeSign {
         attempt.connect(UnixDomainSocketAddress.of(path));
         return true;
       } catch (IOException failure) {
-        // Earlier attempts have filled a live one's queue.
-        return !(failure instanceof ConnectException);
+        // Unless it is refused or forbidden, earlier attempts have filled a live one's queue.
+        return !(failure instanceof ConnectException || failure instanceof BindException);
       }
     }
   }
