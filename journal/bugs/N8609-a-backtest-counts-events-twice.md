@@ -4,7 +4,7 @@ State: fixed
 
 **Found by** a tester, which is a model, once: its summary had 6,869 events, where 4,996 had been sent.
 
-**Cause.** It counted what it read. Each stretch starts at a kept file's head, and the other lanes had read beyond the hole, so those were read again. Without a hole it also counted events from before `--since`. No verdict was affected.
+**Cause.** It counted what it read. The other lanes had read beyond the hole, and those events were read again for the next stretch. No verdict was affected.
 
 **Fix.** `EventTally` counts the events whose times lie in a stretch, once its end is known.
 

@@ -786,6 +786,7 @@ read only by its author.
 | [N8614](N8614-plain-text-above-a-nested-type-is-a-gap.md) | fixed | with a nested type, each line of plain text was a gap for all types |
 | [N8615](N8615-a-second-rename-refuses-a-token.md) | fixed | after an event's second rename, a token for its first name was refused |
 | [N8616](N8616-the-console-and-inspect-mislead.md) | fixed | the console and `inspect` misled about endings and long lists |
+| [N8617](N8617-a-rolling-restart-strands-a-trouble.md) | fixed | after a rolling restart, a trouble's alert stayed open in PagerDuty |
 | [N7700](N7700-retry-counts-part-of-a-record-twice.md) | fixed | an OpenTelemetry retry counted part of a record twice |
 | [N7701](N7701-live-spool-is-adopted.md) | fixed | a live Java emitter's spool was adopted once its lock was deleted |
 | [N7702](N7702-live-hosts-retires-too-much.md) | fixed | `sources retire --live-hosts` retired bridges, and sources of listed places |

@@ -239,6 +239,7 @@ public final class DestinationRoutes {
     log.put(RefusedVerdicts.key(name), null);
     log.put(PagedViolations.key(name), null);
     log.put(HeardRules.key(name), null);
+    log.put(StoredTroubles.key(name), null);
     return Answer.json(Map.of("message", "Removed the destination " + name + "."));
   }
 

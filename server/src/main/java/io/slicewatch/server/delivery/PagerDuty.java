@@ -110,6 +110,7 @@ final class PagerDuty implements Receiver {
   private final SequencedSet<String> openTroubles = new LinkedHashSet<>();
 
   private final Set<String> toldTroubles = new HashSet<>();
+  final StoredTroubles storedTroubles;
 
   /**
    * The troubles that this node has told as a stand-in, and whether any node may have told some.
@@ -123,6 +124,7 @@ final class PagerDuty implements Receiver {
     this.destination = destination;
     this.stored = () -> new PagedViolations(log, destination.name(), level);
     this.paged = stored.get();
+    this.storedTroubles = new StoredTroubles(log, destination.name(), level);
     this.cluster = cluster;
     this.console = console;
     this.poster = new JsonPoster(destination, destination.urls());
@@ -380,6 +382,7 @@ final class PagerDuty implements Receiver {
         toldTroubles.add(trouble.id());
       }
     }
+    storedTroubles.share(openTroubles);
     for (String id : List.copyOf(openTroubles)) {
       if (!present.contains(id)) {
         post(Action.RESOLVE, "trouble-" + id);
@@ -428,6 +431,7 @@ final class PagerDuty implements Receiver {
   @Override
   public void othersTellTroubles(List<Trouble> present) {
     toldTroubles.clear();
+    storedTroubles.forget();
     toldAsAStandIn = List.of();
     mayHaveStandIn = true;
     listed(present).forEach(trouble -> openTroubles.addLast(trouble.id()));

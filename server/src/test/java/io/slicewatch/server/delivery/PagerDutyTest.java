@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -322,6 +323,25 @@ class PagerDutyTest {
     pager.othersTellTroubles(troubles);
     pager.send(List.of());
     assertThat(open).isEmpty();
+  }
+
+  @Test
+  void alsoByOneThatHasOnlyJustStarted() throws Exception {
+    report(Trouble.of("a node is down", "slicewatch status"));
+    assertThat(open).hasSize(1);
+
+    pager = takeOver();
+    report();
+
+    assertThat(open).isEmpty();
+  }
+
+  /** A leader reports every few seconds, by when the verdict log has answered. */
+  private void report(Trouble... troubles) throws Exception {
+    for (int look = 0; look < 2; look++) {
+      pager.send(List.of(troubles));
+      Objects.requireNonNull(((PagerDuty) pager).storedTroubles.call).join();
+    }
   }
 
   @Test
