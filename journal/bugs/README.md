@@ -751,6 +751,7 @@ read only by its author.
 | [N8502](N8502-a-barred-line-is-called-a-gap.md) | fixed | a wrong line of a type that the token lacks was called a gap, and made none |
 | [N8503](N8503-a-lapse-voids-the-watch-for-slews.md) | fixed | sources that died in an outage became `clock` gaps, if their adopter once stood still |
 | [N8504](N8504-a-lost-lock-in-another-namespace.md) | fixed | a live Java process in another container was adopted once it had read its own lock |
+| [N8505](N8505-a-cold-nodes-first-post-is-late.md) | partly fixed | a type's first post on a cold node was partly late |
 | [N7501](N7501-node-behind-on-rules-refuses.md) | fixed | a node that was behind on the rules refused a right post, with no gap |
 | [N7502](N7502-drain-blinds-posted-types.md) | fixed | a planned drain was a gap of 17 s for posted types |
 | [N7503](N7503-stuttering-node-stops-posted-rules.md) | fixed | one node that kept stalling stopped every rule on a posted type |
@@ -890,3 +891,4 @@ read only by its author.
 | [N8552](N8552-an-early-violation-had-no-sequence.md) | fixed | a violation that the scout reported stayed open, if it was resolved in the same instant |
 | [N8553](N8553-a-full-disk-kept-tiles-from-being-tended.md) | fixed | on a full disk, tiles were neither mended nor folded |
 | [N8554](N8554-an-unsieved-pass-handed-over-all-at-once.md) | fixed | in a pass that was not sieved, all of a parent's children left the rings in one turn |
+| [N8555](N8555-an-unknown-timer-multiplied-deadlines.md) | fixed | after an outage, a busy key followed hundreds of deadlines, and its rule was suspended |
