@@ -35,7 +35,9 @@ final class StoredTroubles {
     return "paged-troubles/" + destination;
   }
 
-  /** Adds an earlier reporter's troubles once they have been read, and from then on stores these. */
+  /**
+   * Adds an earlier reporter's troubles once they have been read, and from then on stores these.
+   */
   void share(Collection<String> open) {
     if (level.getAsInt() < Release.FOURTH_LEVEL || (call != null && !call.isDone())) {
       return;
