@@ -73,6 +73,7 @@ public sealed interface ControlMessage extends Message {
    * @param holdsKeptEvents whether it has any that a drain must hand on first
    * @param diskIsSlow whether its last small write took so long that a log would leave it
    * @param passingBytes see {@link DiskRoom}. Release 0.4.0 leaves it out
+   * @param isSaturated whether its cores have no idle time. Release 0.4.0 leaves it out too
    */
   record Health(
       long roomBytes,
@@ -86,7 +87,8 @@ public sealed interface ControlMessage extends Message {
       boolean isStopping,
       boolean holdsKeptEvents,
       boolean diskIsSlow,
-      long passingBytes) {
+      long passingBytes,
+      boolean isSaturated) {
     DiskRoom room() {
       return new DiskRoom(roomBytes, passingBytes);
     }

@@ -115,10 +115,14 @@ final class ControllerWaits {
             .distinct()
             .sorted()
             .toList();
+    addLastCopies("logs", holders, waits);
+  }
+
+  private static void addLastCopies(String things, List<Integer> holders, List<Wait> waits) {
     if (!holders.isEmpty()) {
       String reason =
-          "some logs have no copy left but on %s. Give those up only if their disks are gone for good"
-              .formatted(nodes(holders));
+          "some %s have no copy left but on %s. Give those up only if their disks are gone for good"
+              .formatted(things, nodes(holders));
       String ids = holders.stream().map(String::valueOf).collect(Collectors.joining(" "));
       waits.add(new Wait(holders, reason, "slicewatch node give-up " + ids));
     }
@@ -146,9 +150,7 @@ final class ControllerWaits {
             .distinct()
             .sorted()
             .toList();
-    if (!holders.isEmpty()) {
-      waits.add(new Wait(holders, "some shards have no copy left but on " + nodes(holders), ""));
-    }
+    addLastCopies("shards", holders, waits);
   }
 
   /**

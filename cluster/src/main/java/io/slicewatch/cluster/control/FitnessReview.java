@@ -20,7 +20,8 @@ import java.util.stream.Stream;
  *
  * <p>If several nodes have lately been slow, the cause is a load or a network that they share. To
  * move logs among them would only add to it, so then no more are called slow. Nor is a node that
- * has just inherited a lane from a slow one: that lane's load may be what made both slow. And the
+ * has just inherited a lane from a slow one: that lane's load may be what made both slow. Nor is one
+ * that has no idle time, while a node that would take a lane from it has none either. And the
  * more sources a node has, the more it must have delayed alerts before they are made to move.
  */
 final class FitnessReview {
@@ -40,6 +41,7 @@ final class FitnessReview {
 
   private final Map<Integer, Complaint> complaints = new HashMap<>();
   private final Map<Integer, Long> admittedNs = new HashMap<>();
+  private final Map<Integer, Long> saturatedNs = new HashMap<>();
   private final Map<Integer, Long> lastSlowNs = new HashMap<>();
 
   /** When each node was last the backup of a lane whose primary was called slow. */
@@ -73,6 +75,9 @@ final class FitnessReview {
       admittedNs.put(member.id(), nowNs);
       lastSlowNs.put(member.id(), nowNs);
     }
+    if (health.isSaturated()) {
+      saturatedNs.put(member.id(), nowNs);
+    }
     stopping.put(member.id(), health.isStopping());
     return health.isSlow()
         || !health.foundSlow().isEmpty()
@@ -82,6 +87,7 @@ final class FitnessReview {
   ClusterMap review(ClusterMap before, long nowNs) {
     complaints.values().removeIf(complaint -> nowNs - complaint.atNs > FORGIVEN_AFTER_NS);
     admittedNs.values().removeIf(atNs -> nowNs - atNs > FRESH_NS);
+    saturatedNs.values().removeIf(atNs -> nowNs - atNs > FRESH_NS);
     stopping.keySet().removeIf(node -> before.member(node) == null);
     lastSlowNs.values().removeIf(atNs -> nowNs - atNs > LATELY_NS);
     inheritedNs.values().removeIf(atNs -> nowNs - atNs > LATELY_NS);
@@ -102,9 +108,7 @@ final class FitnessReview {
         map = map.with(member.withFitness(found));
         if (found == Fitness.SLOW) {
           lastSlowNs.put(member.id(), nowNs);
-          map.lanes().stream()
-              .filter(lane -> lane.primary().node() == member.id() && lane.candidates().size() > 1)
-              .forEach(lane -> inheritedNs.put(lane.candidates().get(1), nowNs));
+          heirsOf(member, map).forEach(heir -> inheritedNs.put(heir, nowNs));
         }
       }
     }
@@ -160,9 +164,19 @@ final class FitnessReview {
   private boolean isToBlame(Member member, ClusterMap map, long nowNs) {
     long sinceNs = suspectedSinceNs.computeIfAbsent(member.id(), _ -> nowNs);
     long others = lastSlowNs.keySet().stream().filter(node -> node != member.id()).count();
+    boolean isNoWorseOff =
+        saturatedNs.containsKey(member.id())
+            && heirsOf(member, map).anyMatch(saturatedNs::containsKey);
     return !inheritedNs.containsKey(member.id())
+        && !isNoWorseOff
         && others <= map.members().size() / MEMBERS_A_FURTHER_SLOW_NODE
         && eviction.pays(map, member, (double) (nowNs - sinceNs) / 1e9);
+  }
+
+  private static Stream<Integer> heirsOf(Member member, ClusterMap map) {
+    return map.lanes().stream()
+        .filter(lane -> lane.primary().node() == member.id() && lane.candidates().size() > 1)
+        .map(lane -> lane.candidates().get(1));
   }
 
   private boolean isComplainedOf(int node, long nowNs) {

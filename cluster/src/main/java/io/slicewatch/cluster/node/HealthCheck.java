@@ -118,6 +118,7 @@ final class HealthCheck {
         isStopping,
         keeping.holdsEvents(),
         diskIsSlow,
-        room.passingBytes());
+        room.passingBytes(),
+        context.coreUse().isSaturated());
   }
 }

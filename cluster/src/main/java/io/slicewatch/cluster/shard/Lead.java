@@ -44,7 +44,7 @@ final class Lead {
    */
   record Relation(boolean covers, boolean live, boolean winsTies) {}
 
-  private record Other(long reachedNs, long advancedNs, long heardNs, Relation relation) {}
+  private record Other(long copy, long reachedNs, long advancedNs, long heardNs, Relation relation) {}
 
   private final Map<Long, Other> others = new TreeMap<>();
   private boolean everAsked;
@@ -59,7 +59,7 @@ final class Lead {
     Other before = others.get(copy);
     boolean advanced = before == null || standing.reachedNs() > before.reachedNs;
     long advancedNs = before == null || advanced ? nowNs : before.advancedNs;
-    others.put(copy, new Other(standing.reachedNs(), advancedNs, nowNs, relation));
+    others.put(copy, new Other(copy, standing.reachedNs(), advancedNs, nowNs, relation));
     others.values().removeIf(other -> nowNs - other.heardNs > FORGOTTEN_NS);
     if (standing.asks()) {
       everAsked = true;
@@ -87,8 +87,17 @@ final class Lead {
     return furthestNs(advancing(nowNs).stream(), reachedNs, _ -> LEVEL_NS);
   }
 
+  /** Which copy that is. */
+  OptionalLong leader(long reachedNs, long nowNs) {
+    OptionalLong leaderNs = leaderNs(reachedNs, nowNs);
+    return advancing(nowNs).stream()
+        .filter(other -> other.relation.covers && leaderNs.equals(OptionalLong.of(other.reachedNs)))
+        .mapToLong(Other::copy)
+        .findFirst();
+  }
+
   /**
-   * The same for a live twin that answers, even if it is waiting for input, unless this copy trails
+   * As {@link #leaderNs}, for a live twin that answers, even if it is waiting for input, unless this copy trails
    * it too far to be spare.
    */
   OptionalLong liveLeaderNs(long reachedNs, long nowNs) {

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.services;
 
+import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -27,5 +28,16 @@ class CpuPriorityTest {
     assertThat(node.restNs(20 * MS, MS)).isEqualTo(300 * MS);
     assertThat(node.restNs(5_000 * MS, MS)).isEqualTo(2_000 * MS);
     assertThat(node.restNs(20 * MS, 700 * MS)).isZero();
+  }
+
+  /** On a small node a tick takes two passes, and the collector a fifth of the time. */
+  @Test
+  @KnownBug("N8151")
+  void aLeadingCopyThatEndsEachTicksBacklogLeavesTimeForATwin() {
+    for (long tickNs = 0; tickNs <= 60_000 * MS; tickNs += 400 * MS) {
+      node.leadingTurnEnded(200 * MS, 0.8, tickNs);
+    }
+
+    assertThat(node.restNs(20 * MS, 60_300 * MS)).isZero();
   }
 }

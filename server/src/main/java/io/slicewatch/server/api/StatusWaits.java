@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.groupingBy;
@@ -74,7 +75,7 @@ final class StatusWaits {
     addLag(waits, survey, delays);
     rules.forEach(rule -> addOverworked(waits, rule, survey, delays));
     if (waits.size() == beforeLags) {
-      ofLateRule(rules, delays).ifPresent(waits::add);
+      ofLateRule(rules, delays).or(() -> ofWaitingRule(rules, delays, waits)).ifPresent(waits::add);
     }
     rules.forEach(rule -> addSuspended(waits, rule));
     if (!waits.isEmpty() && !survey.refusers().isEmpty()) {
@@ -282,23 +283,34 @@ final class StatusWaits {
 
   /** The slowest rule whose lag neither a source nor a stated delay explains. */
   static Optional<Wait> ofLateRule(List<RuleView> rules, StatedDelays delays) {
+    return ofSlowest(rules.stream().filter(rule -> !waitsForASource(rule)), delays);
+  }
+
+  /** The same among those that wait for a source which is not listed, as it is back by now. */
+  private static Optional<Wait> ofWaitingRule(
+      List<RuleView> rules, StatedDelays delays, List<Wait> listed) {
+    Set<String> named = listed.stream().flatMap(wait -> wait.rules().stream()).collect(toSet());
+    return ofSlowest(rules.stream().filter(rule -> !named.contains(rule.name())), delays);
+  }
+
+  private static boolean waitsForASource(RuleView rule) {
+    return rule.waitsFor() != null && !rule.waitsFor().equals(RuleView.OWN_WORK);
+  }
+
+  private static Optional<Wait> ofSlowest(Stream<RuleView> rules, StatedDelays delays) {
     return RuleView.slowest(
-            rules.stream()
-                .filter(
-                    rule -> rule.waitsFor() == null || rule.waitsFor().equals(RuleView.OWN_WORK))
+            rules
                 .filter(rule ->
                     rule.lagMs() != null
                         && rule.lagMs() - delays.ofRuleMs(rule.name())
                             > NANOSECONDS.toMillis(NOTABLE_NS))
                 .toList())
-        .map(rule ->
-            new Wait(
-                "rule %s is %d s behind"
-                    .formatted(rule.name(), requireNonNull(rule.lagMs()) / 1000),
-                List.of(),
-                null,
-                List.of(rule.name()),
-                null));
+        .map(rule -> {
+          String why = waitsForASource(rule) ? ", and waits for " + rule.waitsFor() : "";
+          long seconds = requireNonNull(rule.lagMs()) / 1000;
+          String reason = "rule %s is %d s behind%s".formatted(rule.name(), seconds, why);
+          return new Wait(reason, List.of(), null, List.of(rule.name()), null);
+        });
   }
 
   /** How much further behind the slowest range is than its senders' delays explain. */

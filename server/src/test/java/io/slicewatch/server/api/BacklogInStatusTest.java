@@ -36,6 +36,15 @@ class BacklogInStatusTest implements ClusterClock {
         .containsExactly("lane 0 is not answering", "rule r is 18 s behind");
   }
 
+  /** The lanes see the source on time again, while the rule is still where it was late. */
+  @Test
+  void andOneThatWaitsForASourceThatNoOtherWaitNames() {
+    RuleView rule = ReportedLagsTest.rule("r", 105_000L, "a source of paid in lane 0", null);
+
+    assertThat(reasons(Map.of(), Map.of(1L, ReportedLagsTest.shardAt(nowNs())), List.of(rule)))
+        .contains("rule r is 105 s behind, and waits for a source of paid in lane 0");
+  }
+
   @Test
   void theLanesTellOfTheBacklogOfAShardWhoseCopiesAreAllDown() {
     assertThat(reasons(Map.of(0, lane(List.of())), Map.of(), List.of()))

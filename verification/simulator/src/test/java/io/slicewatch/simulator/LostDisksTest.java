@@ -92,6 +92,17 @@ class LostDisksTest extends ClusterScenario {
   }
 
   @Test
+  void statusNamesItForTheTwinsOfAShardToo() {
+    holdersOf("shard").forEach(node -> cluster.giveUp(world.host(node)));
+    run(8_000);
+
+    assertThat(waits())
+        .filteredOn(wait -> wait.reason().startsWith("some shards have no copy"))
+        .singleElement()
+        .matches(wait -> wait.command().startsWith("slicewatch node give-up "));
+  }
+
+  @Test
   void statusAlsoNamesItIfTheLostDisksHadOnlyAnOlderPartOfALog() {
     emit("shut", "never-opened");
     run(5_000);

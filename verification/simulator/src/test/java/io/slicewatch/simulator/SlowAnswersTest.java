@@ -10,7 +10,6 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -154,7 +153,6 @@ class SlowAnswersTest extends ClusterScenario {
   }
 
   @Test
-  @KnownBug("N2208")
   void logsStayOffADiskThatIsSlowOnlyUnderThem() {
     world.runFor(Duration.ofSeconds(70));
     Host slow = cluster.hosts().getLast();

@@ -77,6 +77,23 @@ class SlowNodeTest {
     }
   }
 
+  /** Its lane's sources would have to connect to a machine that has no more time for them. */
+  @Test
+  void aStarvedPrimaryKeepsItsLogsUntilItsHeirHasTimeToSpare() {
+    try (Pingers rig = new Pingers(5, 1, 0)) {
+      int primary = rig.primaries().getFirst();
+      rig.cluster.hosts().forEach(host -> host.setCoreUse(new CoreUse(1, 0.7)));
+      stall(rig, primary, 30);
+      rig.ping(12);
+      assertThat(slowNodes(rig)).isEmpty();
+
+      rig.cluster.hosts().stream()
+          .filter(host -> host.id() != primary)
+          .forEach(host -> host.setCoreUse(CoreUse.IDLE));
+      rig.pingUntil(() -> !rig.writesToALog(primary), 15);
+    }
+  }
+
   /** A host that withholds CPU, or a few long collections. Moving its sources would cost more. */
   @Test
   void aPrimaryWithManySourcesThatStallsForAFewSecondsKeepsItsLogs() {

@@ -43,7 +43,7 @@ public final class LoadHistory {
   private final Map<Integer, LaneLoad> lanes = new TreeMap<>();
   private final Set<Integer> fullDisks = new TreeSet<>();
   private final Set<Integer> lowDisks = new TreeSet<>();
-  private final Set<Integer> slowDisks = new TreeSet<>();
+  private final SlowDisks slowDisks = new SlowDisks();
   private final Demand demand = new Demand();
   private final Capacities capacities = new Capacities();
   private final MoveRateLimit rateLimit = new MoveRateLimit();
@@ -92,19 +92,12 @@ public final class LoadHistory {
   }
 
   public void recordDiskSpeed(int node, boolean isSlow) {
-    if (isSlow) {
-      slowDisks.add(node);
-    } else {
-      slowDisks.remove(node);
-    }
+    slowDisks.record(node, isSlow);
   }
 
-  /** A slow disk counts only while two others are fast, since no log would leave it otherwise. */
   private Set<Integer> latelySlow(ClusterMap map) {
     Set<Integer> nodes = new TreeSet<>(capacities.latelySlow());
-    if (map.members().stream().filter(Member::up).count() - slowDisks.size() >= 2) {
-      nodes.addAll(slowDisks);
-    }
+    nodes.addAll(slowDisks.toAvoid(map));
     return nodes;
   }
 
@@ -133,7 +126,7 @@ public final class LoadHistory {
   public void advance(ClusterMap map) {
     reports.keySet().removeIf(id -> !isRunning(map, map.shard(id)));
     lowDisks.removeIf(node -> !map.isUp(node));
-    slowDisks.removeIf(node -> !map.isUp(node));
+    slowDisks.advance(map);
     List<Range> ranges = Range.of(map);
     boolean jumped = demand.forecast(ranges, map.isLarge());
     Stream<ShardCopy> live = map.shards().stream().filter(ShardCopy::live);

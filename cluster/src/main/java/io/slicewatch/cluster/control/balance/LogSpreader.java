@@ -60,18 +60,21 @@ final class LogSpreader {
     count(id, old, -1);
     Member oldPrimary = plan.member(old.getFirst());
     Member oldBackup = plan.member(old.getLast());
+    // A log leaves a slow disk by itself only if its other disk is fast.
+    boolean isStranded = !plan.isTrusted(oldPrimary) && !plan.isTrusted(oldBackup);
     Member primary =
         primaryFor(id)
             .filter(plan::isTrusted)
-            .filter(node -> toLead(id, node) < toLead(id, oldPrimary))
+            .filter(node -> isStranded || toLead(id, node) < toLead(id, oldPrimary))
             .orElse(oldPrimary);
     boolean mayStay = plan.canPair(primary.id(), oldBackup.id());
+    boolean shouldGo = primary.id() != oldPrimary.id() && !plan.isTrusted(oldBackup);
     Member backup =
         backupFor(id, primary)
             .filter(node ->
                 !mayStay
                     || (plan.isTrusted(node)
-                        && toBack(id, primary, node) < toBack(id, primary, oldBackup)))
+                        && (shouldGo || toBack(id, primary, node) < toBack(id, primary, oldBackup))))
             .orElse(oldBackup);
     count(id, pair(primary, backup), 1);
     if (!pair(primary, backup).equals(old)) {

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control.balance;
 
+import io.slicewatch.testing.KnownBug;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -381,6 +382,31 @@ class BalancerTest {
     model.sharedLagSeconds = 0;
 
     assertThat(model.decisionsIn(20)).anyMatch(note -> note.startsWith("split"));
+  }
+
+  @Test
+  void norWhileEveryNodeLosesGroundAlike() {
+    assertNoStepWhileEventsAreDearer(1, 1.3, 1.3);
+  }
+
+  /** The steps take a core that is idle, but are for a cost that ends with the doubt. */
+  @Test
+  @KnownBug("N8102")
+  void norForTheMinuteInWhichALossMakesEventsDearer() {
+    assertNoStepWhileEventsAreDearer(3, 1, 3);
+  }
+
+  private static void assertNoStepWhileEventsAreDearer(int cores, double usual, double added) {
+    Model model = new Model(1, 4, 4, cores);
+    model.nodesSaturate = true;
+    model.spread(ALL, usual, 1e6);
+    model.run(120);
+    model.spread(ALL, added, 0);
+
+    for (int lag = 10; lag < 70; lag++) {
+      model.sharedLagSeconds = lag;
+      assertThat(model.decisionsIn(1)).noneMatch(note -> note.contains("shard"));
+    }
   }
 
   @ParameterizedTest

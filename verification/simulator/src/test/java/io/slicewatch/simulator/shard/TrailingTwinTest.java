@@ -1,5 +1,9 @@
 package io.slicewatch.simulator.shard;
 
+import io.slicewatch.cluster.control.OperatorRequest.Shuffle.Move;
+import io.slicewatch.cluster.shard.CopyCheckpointed;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -99,6 +103,31 @@ class TrailingTwinTest {
       assertThat(trail.rig.status(trail.twin).events())
           .as("counted since it last loaded a state")
           .isEqualTo(trail.pings + ROWS + 1);
+    }
+  }
+
+  @Test
+  void duringAMoveBothOldCopiesAskTheNewOneThatLeadsThem() {
+    try (Trail trail = new Trail(ROOMY_BYTES)) {
+      List<Long> old = List.of(trail.twin.id(), trail.leader.id());
+      Set<Long> donors = new HashSet<>();
+      trail.rig.world.network().setFilter((_, _, sent) -> sent instanceof CopyCheckpointed);
+      trail.rig.shuffle(Move.MOVE_SHARD, 0);
+      trail.ping(5);
+      trail
+          .rig
+          .world
+          .network()
+          .setFilter((from, to, sent) -> {
+            if (sent instanceof FetchState && old.contains(from.id())) {
+              donors.add(to.id());
+            }
+            boolean isOld = trail.twin.node() == to.node() || trail.leader.node() == to.node();
+            return sent instanceof CopyCheckpointed || (isOld && sent instanceof Delivery);
+          });
+      trail.ping(70);
+
+      assertThat(donors).isNotEmpty().doesNotContainAnyElementsOf(old);
     }
   }
 
