@@ -1,6 +1,6 @@
 # N8103: when most machines are starved, lanes move from one to the next
 
-State: open
+State: partly fixed
 
 **Found by** a model, in two runs on [six machines](../six-machines-carry-it.md#the-last-build-on-busy-hosts) whose hosts withheld about two cores from half of them.
 
@@ -10,6 +10,9 @@ Lanes also left disks that were only slow for want of CPU, 18 times. No verdict 
 **Cause.** [The price of a move](../payback.md) says when a trouble has cost as much as its remedy. It takes for granted that the remedy works. An evicted node's lanes go to their backups, whatever those can carry.
 Only one node in 30 s may be evicted, which slows the round and does not stop it. Moves off a slow disk have no price at all. [N8105](N8105-a-longer-period-counted-as-delay.md) made some evictions come sooner.
 
-**To try.** Have nodes report what their host withholds, and evict only if each heir could take its lane's packets. Take one lane and not all. Whether staying would have been better was not measured.
+**Fix.** A heartbeat says whether the node's cores have any idle time, counting what the host withholds. A node with none keeps its logs while an heir of its lanes has none either.
+If the node really holds everyone up, its heirs soon have idle time, and it is evicted as before.
 
-**Test.** None. The simulator charges nothing for a packet.
+**Test.** `SlowNodeTest.aStarvedPrimaryKeepsItsLogsUntilItsHeirHasTimeToSpare`, which failed without the fix. The runs on six machines were not repeated, so the gain is not measured.
+
+**Left.** An heir with a tenth of its time idle may still be unable to carry the lane, and moves off a slow disk have no price. Neither has a test, since the simulator charges nothing for a packet.

@@ -394,7 +394,7 @@ read only by its author.
 | [N661](N661-refused-times-lose-their-error.md) | fixed | the times in a post with wrong parameters lost their error |
 | [N662](N662-delay-of-an-undeclared-type.md) | fixed | a delay that was stated before its type was declared was forgotten |
 | [N663](N663-successor-passes-an-unsent-spool.md) | fixed | a bridge's successor promised past the unsent spool of its predecessor |
-| [N664](N664-answers-tags-that-prove-nothing.md) | partly fixed | the tags in two kinds of answer proved nothing |
+| [N664](N664-answers-tags-that-prove-nothing.md) | fixed | the tags in two kinds of answer proved nothing |
 | [N665](N665-gap-reaches-back-twice-the-delay.md) | fixed | a failover's gap reached back twice `max_delay_ms`, and withdrew true violations |
 | [N666](N666-busy-port-hides-silence.md) | fixed | on a node with many HTTPS clients, a dead source held its rules for six times the source wait |
 | [N667](N667-bridge-repeats-an-event.md) | fixed | a bridge that relayed the same event at each start held its rules for ever |
@@ -458,14 +458,14 @@ read only by its author.
 | [N1329](N1329-replaced-origin-with-an-unknown-key.md) | fixed | an origin with an unknown key left later matches open, though a sure one had replaced it |
 | [N1330](N1330-partly-late-event-races-only-in-a-replay.md) | fixed | a partly late event races with an earlier step only in a copy that replays |
 | [N1360](N1360-upgrade-makes-a-poster-late.md) | fixed | the upgrade made a poster's first events partly late |
-| [N1361](N1361-doubt-takes-no-turns.md) | partly fixed | work on bindings in doubt is not cut into turns |
+| [N1361](N1361-doubt-takes-no-turns.md) | fixed | work on bindings in doubt is not cut into turns |
 | [N1470](N1470-virtual-hook-is-late.md) | fixed | a shutdown hook on a virtual thread caused a false violation |
 | [N1471](N1471-inspect-shows-the-old-deadline.md) | fixed | `inspect` showed the old deadline after a timer was lengthened |
 | [N1472](N1472-takeover-never-ends.md) | fixed | `kafka` never finished taking over partitions with full windows of IDs |
 | [N1500](N1500-demo-ends-with-an-error.md) | fixed | the demo ended with an error message |
 | [N1520](N1520-leader-that-loses-packets.md) | open | alerts are late while the controller's leader loses packets |
 | [N1521](N1521-every-node-reports-to-each-lane.md) | fixed | under posts without times, every node reports to each lane that takes them |
-| [N1522](N1522-a-parents-set-steps-each-child.md) | open | a parent's `set` costs a step for each child |
+| [N1522](N1522-a-parents-set-steps-each-child.md) | partly fixed | a parent's `set` costs a step for each child |
 | [N1523](N1523-doubt-from-look-ups.md) | partly fixed | doubt from a look-up is wider than it need be |
 | [N1570](N1570-sources-start-on-too-little-cpu.md) | fixed | thousands of sources that start together on half a core do not all connect |
 | [N1590](N1590-waiting-shards-are-cut.md) | fixed | shards that only waited were cut, and the hot one was cut late |
@@ -573,7 +573,7 @@ read only by its author.
 | [N2945](N2945-digests-omit-windows.md) | fixed | twins do not compare their windows, look-ups or races |
 | [N2946](N2946-checkpoints-are-not-read-back.md) | fixed | a checkpoint replaced the last one without having been read |
 | [N2948](N2948-queued-verdicts-in-no-checkpoint.md) | fixed | verdicts that waited in the engine could be lost |
-| [N2952](N2952-dismissals-pile-up.md) | partly fixed | every dismissal stayed in every copy's heap and checkpoint |
+| [N2952](N2952-dismissals-pile-up.md) | fixed | every dismissal stayed in every copy's heap and checkpoint |
 | [N2970](N2970-killed-workers-lose-unsent-events.md) | fixed | without an agent, workers that a pool kills lose their unsent events |
 | [N2972](N2972-team-posts-to-any-address.md) | fixed | a team could have nodes post to their own machines |
 | [N3040](N3040-dropped-sum-stamped-later.md) | fixed | a failure was a violation though a dropped sum may have come first |
@@ -639,7 +639,7 @@ read only by its author.
 | [N4121](N4121-trace-that-starts-with-null.md) | fixed | `check` refuses a trace whose first line is `null` |
 | [N4122](N4122-mistyped-gap-is-dismissed.md) | fixed | dismissing a mistyped gap exits with 0 while a rule waits for a stated delay |
 | [N4123](N4123-replaced-node-exits-with-3.md) | fixed | a replaced node exits with 3 while its successor runs |
-| [N4124](N4124-suspension-forgets-held-violations.md) | partly fixed | a suspension forgot the violations that a gap held back |
+| [N4124](N4124-suspension-forgets-held-violations.md) | fixed | a suspension forgot the violations that a gap held back |
 | [N4125](N4125-scenarios-failed-on-starved-cores.md) | partly fixed | four fault scenarios failed on starved cores |
 | [N4141](N4141-large-post-before-finalize.md) | fixed | a large post before `upgrade finalize` stops checking, and `status` does not say why |
 | [N4160](N4160-unread-field-becomes-required.md) | fixed | a second case makes an unread field required |
@@ -710,8 +710,8 @@ read only by its author.
 | [N6751](N6751-handshakes-hold-every-rule.md) | fixed | a new backup's handshakes held every rule for seconds |
 | [N6752](N6752-slow-machines-skip-their-rehearsal.md) | fixed | the slowest machines skipped their rehearsal |
 | [N6902](N6902-alerts-are-late-after-a-fast-fill.md) | open | alerts are late after a fast fill to 200M instances |
-| [N6956](N6956-twins-differ-during-the-upgrade.md) | partly fixed | twins of two releases differ, and a failure across an edit of a rule with a look-up has no verdict |
-| [N6957](N6957-newcomer-turned-away-is-late.md) | open | a source that connected beside a slow link was turned away, and then was late |
+| [N6957](N6957-newcomer-turned-away-is-late.md) | fixed | a source that connected beside a slow link was turned away, and then was late |
+| [N6956](N6956-twins-differ-during-the-upgrade.md) | fixed | twins of two releases differ, and a failure across an edit of a rule with a look-up has no verdict |
 | [N6958](N6958-posts-behind-lost-packets-swap.md) | fixed | posts without times waited behind lost packets, and gave false violations |
 | [N7001](N7001-a-kill-takes-longer-than-in-0.3.0.md) | fixed | a node's kill held events for seconds |
 | [N7010](N7010-a-backlog-suspends-a-sound-rule.md) | fixed | a backlog suspended a sound rule |
@@ -749,6 +749,8 @@ read only by its author.
 | [N8500](N8500-a-gap-counts-as-the-first-event.md) | fixed | a gap counted as a rule's first event, and ended its past early |
 | [N8501](N8501-waits-that-covered-too-little.md) | fixed | a client's stated wait did not cover all that was queued behind it |
 | [N8502](N8502-a-barred-line-is-called-a-gap.md) | fixed | a wrong line of a type that the token lacks was called a gap, and made none |
+| [N8503](N8503-a-lapse-voids-the-watch-for-slews.md) | fixed | sources that died in an outage became `clock` gaps, if their adopter once stood still |
+| [N8504](N8504-a-lost-lock-in-another-namespace.md) | fixed | a live Java process in another container was adopted once it had read its own lock |
 | [N7501](N7501-node-behind-on-rules-refuses.md) | fixed | a node that was behind on the rules refused a right post, with no gap |
 | [N7502](N7502-drain-blinds-posted-types.md) | fixed | a planned drain was a gap of 17 s for posted types |
 | [N7503](N7503-stuttering-node-stops-posted-rules.md) | fixed | one node that kept stalling stopped every rule on a posted type |
@@ -774,6 +776,11 @@ read only by its author.
 | [N8604](N8604-three-rules-get-fewer-pages.md) | fixed | with three or more rules in one notification, each got fewer than 10 alerts from PagerDuty |
 | [N8605](N8605-a-paused-courier-opens-pages-again.md) | fixed | a courier that had been paused opened resolved alerts in PagerDuty again, for good |
 | [N8606](N8606-a-node-with-no-leader-ends-anothers-trouble.md) | fixed | a node with no leader resolved the alert of a trouble that lasted |
+| [N8607](N8607-a-restart-finishes-a-live-log.md) | fixed | after a restart, the agent took a quiet log for finished though its writer had it open |
+| [N8608](N8608-a-log-that-is-appended-to-its-rotated-file.md) | fixed | a log that was appended to its rotated file counted twice |
+| [N8609](N8609-a-backtest-counts-events-twice.md) | fixed | a backtest with a hole counted events twice |
+| [N8610](N8610-a-lost-copy-of-kept-events-is-never-made-again.md) | fixed | a copy of kept events that was lost with its disk was never made again |
+| [N8611](N8611-endings-ignore-incarnations.md) | fixed | within one instant, endings ordered sources of one name otherwise than the trace |
 | [N7700](N7700-retry-counts-part-of-a-record-twice.md) | fixed | an OpenTelemetry retry counted part of a record twice |
 | [N7701](N7701-live-spool-is-adopted.md) | fixed | a live Java emitter's spool was adopted once its lock was deleted |
 | [N7702](N7702-live-hosts-retires-too-much.md) | fixed | `sources retire --live-hosts` retired bridges, and sources of listed places |
@@ -786,7 +793,7 @@ read only by its author.
 | [N7802](N7802-two-rules-fill-the-memory.md) | fixed | two rules that filled the memory together stopped intake for good |
 | [N7803](N7803-a-dismissal-waits-behind-the-backlog.md) | partly fixed | a dismissal that would free memory waits behind the backlog |
 | [N7804](N7804-the-heaps-bounds-do-not-add-up.md) | open | the bounds on a node's queues add up to more than its heap |
-| [N8000](N8000-a-long-stall-doubles-the-bounds.md) | partly fixed | after a long stall the nodes' own error doubled the bounds, and made gaps |
+| [N8000](N8000-a-long-stall-doubles-the-bounds.md) | fixed | after a long stall the nodes' own error doubled the bounds, and made gaps |
 | [N8001](N8001-a-storm-of-questions-for-the-time.md) | fixed | after a stall, every source asked for the time a hundred times a second |
 | [N8002](N8002-sources-are-overdue-as-they-return.md) | fixed | after a stall, a source that was a moment slower than the rest was overdue |
 | [N8003](N8003-rounds-of-credit-wait-for-readings.md) | fixed | rounds of credit waited for a few sources' readings of the clock |
@@ -796,6 +803,8 @@ read only by its author.
 | [N8401](N8401-an-expired-violation-is-not-withdrawn.md) | fixed | a false violation stood because it had expired |
 | [N8402](N8402-the-simulated-operator-gave-a-false-time-of-death.md) | fixed | the simulator's operator gave a false time of death |
 | [N8403](N8403-a-sum-that-nothing-reads-freezes-a-key.md) | fixed | a window's sum that nothing read put its key in doubt for good |
+| [N8404](N8404-a-search-for-violations-reads-every-rules.md) | fixed | a search for violations to withdraw read those of every rule |
+| [N8405](N8405-rounding-over-a-range-was-anything.md) | fixed | a rounded quotient of a range could be anything |
 | [N8251](N8251-a-damaged-head-gives-up-a-restored-lane.md) | fixed | after a restore, one damaged head gave up a whole lane |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
 | [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
@@ -850,11 +859,14 @@ read only by its author.
 | [N8100](N8100-a-busy-node-lost-its-lanes.md) | fixed | a node that was only busy lost its lanes, which made a short trouble long |
 | [N8101](N8101-memory-kept-work-on-a-starved-node.md) | fixed | with a large state, a node that stayed short of CPU was not relieved |
 | [N8102](N8102-shards-in-doubt-are-moved-and-cut.md) | open | after a stall that drops events, a busy cluster loses ground, and moves and cuts its shards |
-| [N8103](N8103-lanes-move-among-starved-machines.md) | open | when most machines are starved, lanes move from one to the next |
+| [N8103](N8103-lanes-move-among-starved-machines.md) | partly fixed | when most machines are starved, lanes move from one to the next |
 | [N8450](N8450-the-lighter-rule-is-suspended.md) | fixed | of two rules that filled the memory, the lighter could be suspended |
 | [N8451](N8451-a-twin-with-dear-rules-never-copies.md) | fixed | a twin with dear rules trailed by minutes, and did not take its leader's state |
 | [N8452](N8452-status-advises-dismissing-every-gap.md) | fixed | for a lost node, `status` advised dismissing every gap, and called no rule blind |
 | [N8453](N8453-a-restored-clusters-past-ends-too-soon.md) | fixed | after `restore`, the past ended before the applications had reached the new cluster |
+| [N8454](N8454-two-old-copies-ask-each-other.md) | fixed | during a move, two late copies gave up their states for each other |
+| [N8455](N8455-no-command-for-lost-twins.md) | fixed | when both twins of a shard were lost, `status` gave no command that helped |
+| [N8456](N8456-a-late-rule-with-no-wait.md) | fixed | `status` could show a long lag and name no wait |
 | [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
@@ -870,3 +882,8 @@ read only by its author.
 | [N7951](N7951-a-twin-pauses-for-a-scout.md) | fixed | a twin paused for a copy that scouted, and neither worked off the backlog |
 | [N8152](N8152-pages-with-mixed-deadlines-are-read-in-every-pass.md) | partly fixed | pages with rows of many ages are read whole in every pass |
 | [N7952](N7952-a-withdrawal-without-evidence-for-a-newcomer.md) | fixed | a violation is withdrawn for a newcomer's late event, and nothing in the run fits |
+| [N8550](N8550-racing-sums-near-a-limit-cost-their-square.md) | fixed | racing sums near a limit cost their square, and the rule was suspended |
+| [N8551](N8551-wrong-times-told-late-withdrew-nothing.md) | fixed | wrong times that were told late left a false violation standing |
+| [N8552](N8552-an-early-violation-had-no-sequence.md) | fixed | a violation that the scout reported stayed open, if it was resolved in the same instant |
+| [N8553](N8553-a-full-disk-kept-tiles-from-being-tended.md) | fixed | on a full disk, tiles were neither mended nor folded |
+| [N8554](N8554-an-unsieved-pass-handed-over-all-at-once.md) | fixed | in a pass that was not sieved, all of a parent's children left the rings in one turn |

@@ -216,9 +216,7 @@ class ProcessTest {
     Process dead = startAndAwait();
     dead.destroyForcibly().waitFor();
     try (SpoolAgent agent = agent()) {
-      while (node.lane.sources().get(1).ending == null) {
-        Thread.sleep(10);
-      }
+      awaitEndOf(1);
     }
     alive.getOutputStream().close();
     alive.waitFor();
@@ -229,9 +227,7 @@ class ProcessTest {
   @Test
   void aMissingLockDoesNotShowThatAProcessInAnotherNamespaceIsDead() throws Exception {
     startAndAwait().destroyForcibly().waitFor();
-    Path folder = folderWithASpool();
-    String unseen = folder.getFileName().toString().replaceFirst("^(\\d+-\\d+)-\\d+", "$1-1");
-    folder = Files.move(folder, spools.resolve(unseen));
+    Path folder = inAnotherNamespace(folderWithASpool());
     Files.delete(folder.resolve("lock"));
 
     // An agent that has adopted a later process has looked here too.
@@ -243,6 +239,27 @@ class ProcessTest {
     Files.createFile(folder.resolve("lock"));
     adoptOne();
     assertThat(node.lane.sources().get(0).ending).isEqualTo(Ending.ADOPTED);
+  }
+
+  /** It has read its own lock, as a backup tool in it would, and so has lost that. */
+  @Test
+  void norDoesAFreeOne() throws Exception {
+    Process alive = startAndAwait();
+    assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + alive.pid()).start().waitFor())
+        .isZero();
+    inAnotherNamespace(folderWithASpool());
+
+    try (SpoolAgent agent = agent()) {
+      // By the time that later processes have been adopted, it has been looked at again and again.
+      for (int later = 1; later <= 3; later++) {
+        startAndAwait().destroyForcibly().waitFor();
+        awaitEndOf(later);
+      }
+      assertThat(node.lane.sources().get(0).ending).isNull();
+
+      alive.destroyForcibly().waitFor();
+      awaitEndOf(0);
+    }
   }
 
   @Test
@@ -317,6 +334,17 @@ class ProcessTest {
   }
 
   /** A process that has lived for long enough has also left a folder with the cluster's time. */
+  private void awaitEndOf(int source) throws InterruptedException {
+    while (node.lane.sources().size() <= source || node.lane.sources().get(source).ending == null) {
+      Thread.sleep(10);
+    }
+  }
+
+  private Path inAnotherNamespace(Path folder) throws IOException {
+    String unseen = folder.getFileName().toString().replaceFirst("^(\\d+-\\d+)-\\d+", "$1-1");
+    return Files.move(folder, spools.resolve(unseen));
+  }
+
   private Path folderWithASpool() throws IOException {
     try (Stream<Path> folders = Files.list(spools)) {
       return folders.filter(each -> Files.exists(each.resolve("0.spool"))).findAny().orElseThrow();

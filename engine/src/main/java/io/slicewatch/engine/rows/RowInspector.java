@@ -1,6 +1,7 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Chore;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Instance;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,17 +161,16 @@ final class RowInspector {
     table.layout.readVariables(address, frame);
   }
 
-  void forEachContaining(int rule, Binding binding, Consumer<Instance> visitor) {
-    RuleRun run = engine.runIfStarted(rule);
-    if (run != null) {
-      forEachContaining(run, binding, visitor);
-    }
+  Chore walkContaining(int rule, Binding binding, Consumer<Instance> visitor) {
     if (store.rings != null) {
       store.rings.reader().forEachContaining(rule, binding, each -> visitor.accept(instance(each)));
     }
+    RuleRun run = engine.runIfStarted(rule);
+    return run == null ? Chore.DONE : walkContaining(run, binding, visitor);
   }
 
-  private void forEachContaining(RuleRun run, Binding binding, Consumer<Instance> visitor) {
+  private Chore walkContaining(RuleRun run, Binding binding, Consumer<Instance> visitor) {
+    List<Supplier<Chore>> lists = new ArrayList<>();
     Instance exact = find(run, binding);
     if (exact != null) {
       visitor.accept(exact);
@@ -181,11 +182,15 @@ final class RowInspector {
       PartialIndex partial = table.partial(binding.mask());
       BoundKeys keys = keys(run, binding);
       if (partial != null) {
-        partial.forEachRow(partial.find(keys), ref -> visitIfLive(table, ref, visitor));
+        partial.forEachList(
+            partial.find(keys),
+            first ->
+                lists.add(() -> partial.walkFrom(first, ref -> visitIfLive(table, ref, visitor))));
       } else {
         table.shelves.forEach(page -> scan(page, keys, binding.mask(), visitor));
       }
     }
+    return Chore.inOrder(lists.iterator());
   }
 
   void forEachDue(

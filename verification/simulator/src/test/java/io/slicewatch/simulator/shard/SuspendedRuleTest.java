@@ -10,7 +10,6 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -130,7 +129,15 @@ class SuspendedRuleTest {
   }
 
   @Test
-  @KnownBug("N4124")
+  void orWasChangedAndThenSuspended() {
+    missADeadlineInASilence(() -> {
+      apply(RULES.replace("followed by capture", "followed by open"));
+      rig.run(5);
+      suspend(false);
+    });
+  }
+
+  @Test
   void orHasALookUp() {
     assertThat(releasedWithALookUp(true)).containsExactly("x");
   }

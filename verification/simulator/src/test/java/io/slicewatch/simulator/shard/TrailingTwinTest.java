@@ -1,7 +1,6 @@
 package io.slicewatch.simulator.shard;
 
 import io.slicewatch.cluster.control.OperatorRequest.Shuffle.Move;
-import io.slicewatch.cluster.shard.CopyCheckpointed;
 import java.util.HashSet;
 import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -111,9 +110,6 @@ class TrailingTwinTest {
     try (Trail trail = new Trail(ROOMY_BYTES)) {
       List<Long> old = List.of(trail.twin.id(), trail.leader.id());
       Set<Long> donors = new HashSet<>();
-      trail.rig.world.network().setFilter((_, _, sent) -> sent instanceof CopyCheckpointed);
-      trail.rig.shuffle(Move.MOVE_SHARD, 0);
-      trail.ping(5);
       trail
           .rig
           .world
@@ -123,9 +119,13 @@ class TrailingTwinTest {
               donors.add(to.id());
             }
             boolean isOld = trail.twin.node() == to.node() || trail.leader.node() == to.node();
-            return sent instanceof CopyCheckpointed || (isOld && sent instanceof Delivery);
+            return isOld && sent instanceof Delivery;
           });
-      trail.ping(70);
+      trail.ping(240);
+      trail.rig.shuffle(Move.MOVE_SHARD, 0);
+      for (int second = 0; donors.isEmpty() && second < 120; second++) {
+        trail.ping(1);
+      }
 
       assertThat(donors).isNotEmpty().doesNotContainAnyElementsOf(old);
     }
