@@ -20,8 +20,8 @@ import java.util.stream.Stream;
  *
  * <p>If several nodes have lately been slow, the cause is a load or a network that they share. To
  * move logs among them would only add to it, so then no more are called slow. Nor is a node that
- * has just inherited a lane from a slow one: that lane's load may be what made both slow. Nor is one
- * that has no idle time, while a node that would take a lane from it has none either. And the
+ * has just inherited a lane from a slow one: that lane's load may be what made both slow. Nor is
+ * one that has no idle time, while a node that would take a lane from it has none either. And the
  * more sources a node has, the more it must have delayed alerts before they are made to move.
  */
 final class FitnessReview {

@@ -44,7 +44,8 @@ final class Lead {
    */
   record Relation(boolean covers, boolean live, boolean winsTies) {}
 
-  private record Other(long copy, long reachedNs, long advancedNs, long heardNs, Relation relation) {}
+  private record Other(
+      long copy, long reachedNs, long advancedNs, long heardNs, Relation relation) {}
 
   private final Map<Long, Other> others = new TreeMap<>();
   private boolean everAsked;
@@ -97,8 +98,8 @@ final class Lead {
   }
 
   /**
-   * As {@link #leaderNs}, for a live twin that answers, even if it is waiting for input, unless this copy trails
-   * it too far to be spare.
+   * As {@link #leaderNs}, for a live twin that answers, even if it is waiting for input, unless
+   * this copy trails it too far to be spare.
    */
   OptionalLong liveLeaderNs(long reachedNs, long nowNs) {
     return furthestNs(

@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.services;
 
-import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class CpuPriorityTest {

@@ -74,7 +74,8 @@ final class LogSpreader {
             .filter(node ->
                 !mayStay
                     || (plan.isTrusted(node)
-                        && (shouldGo || toBack(id, primary, node) < toBack(id, primary, oldBackup))))
+                        && (shouldGo
+                            || toBack(id, primary, node) < toBack(id, primary, oldBackup))))
             .orElse(oldBackup);
     count(id, pair(primary, backup), 1);
     if (!pair(primary, backup).equals(old)) {
