@@ -866,11 +866,14 @@ read only by its author.
 | [N8100](N8100-a-busy-node-lost-its-lanes.md) | fixed | a node that was only busy lost its lanes, which made a short trouble long |
 | [N8101](N8101-memory-kept-work-on-a-starved-node.md) | fixed | with a large state, a node that stayed short of CPU was not relieved |
 | [N8102](N8102-shards-in-doubt-are-moved-and-cut.md) | open | after a stall that drops events, a busy cluster loses ground, and moves and cuts its shards |
-| [N8103](N8103-lanes-move-among-starved-machines.md) | open | when most machines are starved, lanes move from one to the next |
+| [N8103](N8103-lanes-move-among-starved-machines.md) | partly fixed | when most machines are starved, lanes move from one to the next |
 | [N8450](N8450-the-lighter-rule-is-suspended.md) | fixed | of two rules that filled the memory, the lighter could be suspended |
 | [N8451](N8451-a-twin-with-dear-rules-never-copies.md) | fixed | a twin with dear rules trailed by minutes, and did not take its leader's state |
 | [N8452](N8452-status-advises-dismissing-every-gap.md) | fixed | for a lost node, `status` advised dismissing every gap, and called no rule blind |
 | [N8453](N8453-a-restored-clusters-past-ends-too-soon.md) | fixed | after `restore`, the past ended before the applications had reached the new cluster |
+| [N8454](N8454-two-old-copies-ask-each-other.md) | fixed | during a move, two late copies gave up their states for each other |
+| [N8455](N8455-no-command-for-lost-twins.md) | fixed | when both twins of a shard were lost, `status` gave no command that helped |
+| [N8456](N8456-a-late-rule-with-no-wait.md) | fixed | `status` could show a long lag and name no wait |
 | [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |

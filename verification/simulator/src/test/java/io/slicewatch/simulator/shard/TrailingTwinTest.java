@@ -2,6 +2,7 @@ package io.slicewatch.simulator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.OperatorRequest.Shuffle.Move;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Message;
@@ -12,8 +13,10 @@ import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +102,32 @@ class TrailingTwinTest {
       assertThat(trail.rig.status(trail.twin).events())
           .as("counted since it last loaded a state")
           .isEqualTo(trail.pings + ROWS + 1);
+    }
+  }
+
+  @Test
+  void duringAMoveBothOldCopiesAskTheNewOneThatLeadsThem() {
+    try (Trail trail = new Trail(ROOMY_BYTES)) {
+      List<Long> old = List.of(trail.twin.id(), trail.leader.id());
+      Set<Long> donors = new HashSet<>();
+      trail
+          .rig
+          .world
+          .network()
+          .setFilter((from, to, sent) -> {
+            if (sent instanceof FetchState && old.contains(from.id())) {
+              donors.add(to.id());
+            }
+            boolean isOld = trail.twin.node() == to.node() || trail.leader.node() == to.node();
+            return isOld && sent instanceof Delivery;
+          });
+      trail.ping(240);
+      trail.rig.shuffle(Move.MOVE_SHARD, 0);
+      for (int second = 0; donors.isEmpty() && second < 120; second++) {
+        trail.ping(1);
+      }
+
+      assertThat(donors).isNotEmpty().doesNotContainAnyElementsOf(old);
     }
   }
 
