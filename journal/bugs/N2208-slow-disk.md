@@ -22,5 +22,12 @@ The test first ended by wanting a log back on the recovered disk. That failed af
 
 **Cost.** The balancer avoids such a node for shards too.
 
-**Left.** A disk that is slow only under a log's load passes the probe. `SlowAnswersTest.logsStayOffADiskThatIsSlowOnlyUnderThem` is expected to fail.
-Distrusting a disk for longer after each relapse would close it. That was not built, since under full load any disk fails a probe at times, and distrust moves shards too.
+**A disk that is slow only under a log's load** passes the probe as soon as its logs have left. `SlowDisks` now counts how often a disk has lost all its logs while it was slow. From the second time it is avoided for two minutes, and twice as long after each further time.
+A disk that only fails a probe under full load keeps its logs, and so has no such record.
+
+That alone changed nothing in the test, and my guess of a log that bounced was wrong. The balancer had put the verdict log on both slow disks, and a log leaves a slow disk only if its other one is fast. So it lay there for all 90 s.
+A log without connected sources now leaves two distrusted nodes, and takes no distrusted backup along when its primary moves. With only the first of those, the disk held a log for 10.3 s, where the test allows 9.
+
+`SlowAnswersTest.logsStayOffADiskThatIsSlowOnlyUnderThem` was expected to fail, and passes.
+
+**Left.** A log with connected sources stays on two disks that are both slow.

@@ -12,4 +12,4 @@ The ranges then looked too large. Each had about 430 MB, so their moves [had pai
 
 **To try.** Count a copy as stuck only by how far it trails the others, as for lanes, unless an idle node has joined. Rehearse a loss.
 
-**Test.** None.
+**Test.** None. Four variants were tried in the balancer's model, with events that cost two to six times as much for up to a minute and a lag that grew. The balancer took no step in any, so the model lacks what set it off.

@@ -11,4 +11,6 @@ On two nodes of one core, calm leaders did report a shortage about every 6 s, bu
 
 **Fix.** None. First count how long twins rest at full size. A shortage could be made to count only once a backlog has lasted for a tick.
 
-**Test.** None.
+Letting twins run while the node has an idle core does not work: a twin may share its leader's thread, which no idle core helps.
+
+**Test.** `CpuPriorityTest.aLeadingCopyThatEndsEachTicksBacklogLeavesTimeForATwin` is expected to fail. It shows the guessed cause, and not the run.

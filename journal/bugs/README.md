@@ -787,6 +787,7 @@ read only by its author.
 | [N8614](N8614-plain-text-above-a-nested-type-is-a-gap.md) | fixed | with a nested type, each line of plain text was a gap for all types |
 | [N8615](N8615-a-second-rename-refuses-a-token.md) | fixed | after an event's second rename, a token for its first name was refused |
 | [N8616](N8616-the-console-and-inspect-mislead.md) | fixed | the console and `inspect` misled about endings and long lists |
+| [N8617](N8617-a-rolling-restart-strands-a-trouble.md) | fixed | after a rolling restart, a trouble's alert stayed open in PagerDuty |
 | [N7700](N7700-retry-counts-part-of-a-record-twice.md) | fixed | an OpenTelemetry retry counted part of a record twice |
 | [N7701](N7701-live-spool-is-adopted.md) | fixed | a live Java emitter's spool was adopted once its lock was deleted |
 | [N7702](N7702-live-hosts-retires-too-much.md) | fixed | `sources retire --live-hosts` retired bridges, and sources of listed places |
@@ -865,11 +866,14 @@ read only by its author.
 | [N8100](N8100-a-busy-node-lost-its-lanes.md) | fixed | a node that was only busy lost its lanes, which made a short trouble long |
 | [N8101](N8101-memory-kept-work-on-a-starved-node.md) | fixed | with a large state, a node that stayed short of CPU was not relieved |
 | [N8102](N8102-shards-in-doubt-are-moved-and-cut.md) | open | after a stall that drops events, a busy cluster loses ground, and moves and cuts its shards |
-| [N8103](N8103-lanes-move-among-starved-machines.md) | open | when most machines are starved, lanes move from one to the next |
+| [N8103](N8103-lanes-move-among-starved-machines.md) | partly fixed | when most machines are starved, lanes move from one to the next |
 | [N8450](N8450-the-lighter-rule-is-suspended.md) | fixed | of two rules that filled the memory, the lighter could be suspended |
 | [N8451](N8451-a-twin-with-dear-rules-never-copies.md) | fixed | a twin with dear rules trailed by minutes, and did not take its leader's state |
 | [N8452](N8452-status-advises-dismissing-every-gap.md) | fixed | for a lost node, `status` advised dismissing every gap, and called no rule blind |
 | [N8453](N8453-a-restored-clusters-past-ends-too-soon.md) | fixed | after `restore`, the past ended before the applications had reached the new cluster |
+| [N8454](N8454-two-old-copies-ask-each-other.md) | fixed | during a move, two late copies gave up their states for each other |
+| [N8455](N8455-no-command-for-lost-twins.md) | fixed | when both twins of a shard were lost, `status` gave no command that helped |
+| [N8456](N8456-a-late-rule-with-no-wait.md) | fixed | `status` could show a long lag and name no wait |
 | [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
@@ -890,3 +894,4 @@ read only by its author.
 | [N8552](N8552-an-early-violation-had-no-sequence.md) | fixed | a violation that the scout reported stayed open, if it was resolved in the same instant |
 | [N8553](N8553-a-full-disk-kept-tiles-from-being-tended.md) | fixed | on a full disk, tiles were neither mended nor folded |
 | [N8554](N8554-an-unsieved-pass-handed-over-all-at-once.md) | fixed | in a pass that was not sieved, all of a parent's children left the rings in one turn |
+| [N8555](N8555-an-unknown-timer-multiplied-deadlines.md) | fixed | after an outage, a busy key followed hundreds of deadlines, and its rule was suspended |
