@@ -26,7 +26,7 @@ Sources that were born in an outage got 330 to 370 needless `clock` gaps, which 
 
 Not traced:
 
-- One `status` under mixed faults showed a lag of 105 s and named no wait.
+- One `status` under mixed faults showed a lag of 105 s and named no wait. [N8456](bugs/N8456-a-late-rule-with-no-wait.md) is one way to that.
 
 ## The simulator
 

@@ -14,6 +14,8 @@ State: fixed
 
 **Fix.** `CopyingCost` uses the CPU time that the twin has measured. A state that costs under a sixteenth of the replay is [taken from a late leader too](../catching-up-by-copying.md). A twin decides whenever it hears its leader.
 
+**The first fix did nothing on real nodes.** A cluster that is founded with no rules has the end of time as its least cut, and the measure waited for the cut to pass that.
+
 **Test.** `CopyingCostTest`. The simulator does not charge a copy's turns for their CPU, so only [the scripts](../scripts-of-backlogs.md) show the whole.
 
 **Cost.** In a backlog, twins with small states take up to a sixteenth of what their leaders do.
