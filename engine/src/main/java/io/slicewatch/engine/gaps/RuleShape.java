@@ -410,7 +410,8 @@ public final class RuleShape {
 
   /** Returns until when a writer with this mask, at a time, can bear on the rows that open. */
   long partEndNs(int mask, long timeNs) {
-    RuleShape then = version.addedWaitNs(timeNs, version.nextEditNs() - 1) == 0 ? this : asOf(timeNs);
+    RuleShape then =
+        version.addedWaitNs(timeNs, version.nextEditNs() - 1) == 0 ? this : asOf(timeNs);
     long lifeNs = Value.later(then.lifeAfterPartNs(mask), 2L * Protocol.MAX_ERROR_NS);
     return version.prolongedNs(timeNs, Value.later(timeNs, lifeNs));
   }

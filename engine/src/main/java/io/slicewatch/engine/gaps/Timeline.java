@@ -1,14 +1,11 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Times;
-
-import io.slicewatch.wire.Protocol;
-
-import io.slicewatch.rules.program.Timer;
-
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.program.Timer;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -292,7 +289,9 @@ final class Timeline {
     long memoryNs = shape.asOf(stepNs).memoryNs;
     Cause remembered = new Cause(Cause.ALL_TYPES, Times.plus(stepNs, -memoryNs), stepNs);
     // A replaced text starts no instance, so there an event's effect depends on what it meets.
-    return memoryNs != Timer.NEVER && stepNs < shape.version.drainFromNs() && !allows(remembered.widened(2L * Protocol.MAX_ERROR_NS));
+    return memoryNs != Timer.NEVER
+        && stepNs < shape.version.drainFromNs()
+        && !allows(remembered.widened(2L * Protocol.MAX_ERROR_NS));
   }
 
   /** Whether they all ended before a step, and moved only events that read. */

@@ -17,7 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A silent source is retired, and is said to have died long before. */
 class LastEventsTest extends Scenarios {
-  /** The first five go by a key's last event. In the others a hidden one can act through later ones. */
+  /**
+   * The first five go by a key's last event. In the others a hidden one can act through later ones.
+   */
   private static final List<String> BODIES =
       List.of(
           "expect b only after a within T",
@@ -43,7 +45,8 @@ class LastEventsTest extends Scenarios {
     trace.capture(4, "soon", 1).capture(12, "before", 1);
     trace.notice(new Ended(at(15), GAP, at(2), false)).capture(17, "after", 1);
 
-    assertThat(verdicts("held")).filteredOn(each -> each.endsWith("no hold"))
+    assertThat(verdicts("held"))
+        .filteredOn(each -> each.endsWith("no hold"))
         .containsExactlyInAnyOrder("before 12 no hold", "after 17 no hold");
   }
 
@@ -62,7 +65,10 @@ class LastEventsTest extends Scenarios {
             _ -> 7_000_000_000L,
             start ->
                 "event a(k: key, n: int) event b(k: key) event c(k: key) rule r per k { %s }"
-                    .formatted(BODIES.get(seed % BODIES.size()).replace("T", 7 * start.random.nextInt(1, 5) + "s")));
+                    .formatted(
+                        BODIES
+                            .get(seed % BODIES.size())
+                            .replace("T", 7 * start.random.nextInt(1, 5) + "s")));
     RandomGaps gaps = GapsPropertyTest.someGaps(given);
     gaps.add(Fate.RETIRED);
     gaps.addDeathThatIsToldLate();
