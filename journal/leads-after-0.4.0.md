@@ -7,11 +7,7 @@ Their finds have files in [bugs](bugs/README.md). **The fixes of endings, of the
 |---|---|
 | Two scenarios of the record check under a backlog, with a kill and with an outage, failed. Lists lacked instances, which fits the first page's `as_of`. The second also had 53 needless `inconclusive` verdicts, mostly `late`. The other seven were not run | Once each, at a load of over 50 |
 | `can-stop --wait` rightly said no for 100 s, as the twin lost ground. So its script could not finish | The same |
-| A Java process that started and died within an outage, with no agent, made a `clock` gap | Once |
-| Chains of edits and rollbacks had 19 violations that a checker did not expect. It does not model lengthened timers, which all five that were read had | Once |
-| A backtest with a hole counted 6,869 events of 4,996 | Once |
-| A process in another PID namespace that opens and closes its own spool's lock can still be adopted | By reading |
-| `HandOvers.matching` recalls all of a parent's children from tiles at once. Under 1 GiB free, no tiles are folded | By reading |
+| Chains of edits and rollbacks had 19 violations that a checker did not expect. It does not model lengthened timers, which all five that were read had | Once. Not a bug, as far as can be told. `ChainsOfEditsTest` holds each violation of such chains to the plain words of its text, and passed 15,000 seeds. In 210 more edits on a real cluster, those that a model read were of timers that had begun under the shorter text |
 
 A seventh model only read the changes from 32fab7040 to 3ad403aa. Its first lead was a false violation, which is [fixed](bugs/N5200-first-day-blames-the-past.md). These are its others, with the lines of 3ad403aa.
 
@@ -19,27 +15,9 @@ A seventh model only read the changes from 32fab7040 to 3ad403aa. Its first lead
 
 It is [fixed](bugs/N8500-a-gap-counts-as-the-first-event.md).
 
-## 4. Within one instant, endings and the trace order chained records differently (N7600 with N7705)
-
-**Steps.** A rule fails on `fault` and resolves on `ok`. A Kafka log has no sources, an error bound above 0, and records of several events. After some such records, send two of one millisecond for one key: first `fault`, then `ok`.
-The violation may stay open. With `ok` first, the later violation may be ended.
-
-**Cause.** The trace puts such records in the log's order by their chains' incarnations (`RecordOrders.java:97`). `StepOrder.java:31` sees one name and compares sequences, and each chain counts from 0 by itself (`RecordOrders.java:72` and `95`).
-It shows whenever the earlier record's chain has the higher count. N7600 calls the order of two incarnations arbitrary, which chains have made untrue.
-
-**How sure.** Of the orders, sure. The two records also race, and it was not traced whether that makes the failure a suspect.
-
-**Smallest fix.** Name it under "Left". A fix puts the incarnation after the sequence in the verdict, and compares that first.
-
 ## 5. A full disk keeps a tile from being mended (N7801)
 
-**Steps.** Fill both twins' disks down to the controller's reserve. Flip one bit in a tile of each, and name those rows. Both drop their states, as before the fix.
-
-**Cause.** `TileParity.java:99` writes through `TileDisk.java:185`, which asks for room though it only overwrites. The rebuilt bytes are then thrown away, and `TileFile.check` reads the damage again.
-
-**How sure.** Of the path, sure. It takes two faults at once.
-
-**Smallest fix.** Ask for room only for bytes beyond the file's end.
+It is fixed, as [N8553](bugs/N8553-a-full-disk-kept-tiles-from-being-tended.md).
 
 ## 6. The lighter of two rules may be suspended, by its name (N7802)
 

@@ -8,6 +8,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Crowds;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.sieve.Sieve;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
@@ -147,9 +148,19 @@ final class Parts {
 
   /** How far a rule may go before the parts are one. */
   long limitNs(int rule) {
-    return isWhole()
-        ? Long.MAX_VALUE
-        : engines.stream().mapToLong(engine -> engine.cutNs(rule)).max().orElseThrow();
+    if (isWhole()) {
+      return Long.MAX_VALUE;
+    }
+    long latestNs = engines.stream().mapToLong(engine -> engine.cutNs(rule)).max().orElseThrow();
+    // An earlier release may have let an heir start first, and the other parts must catch up with
+    // it.
+    RuleVersion version = site.program().rule(rule);
+    long editNs = version.drainFromNs();
+    return version.heir() != RuleVersion.NONE
+            && limitNs(version.heir()) >= editNs
+            && editNs != AppliedRules.PENDING
+        ? Math.max(latestNs, editNs)
+        : latestNs;
   }
 
   /** Merges a little if the parts' cuts are equal, and tells whether it did. */

@@ -54,7 +54,7 @@ public final class Rehearsal {
   Rehearsal(EngineCore engine, RuleVersion rule, Supplier<@Nullable Cases> doubted) {
     this.engine = engine;
     this.shape = new RuleShape(rule);
-    this.rowsAlone = new Cases(shape, engine, new Room());
+    this.rowsAlone = new Cases(shape, engine, new Room(), new Chores());
     this.doubted = doubted;
   }
 
@@ -92,16 +92,17 @@ public final class Rehearsal {
             last.from().equals(shape.version.stateName(0)));
     evidence.add(last.withVariables(shown));
     return new Verdict(
-        occasion.id(Verdict.Kind.VIOLATION, binding),
-        Verdict.Kind.VIOLATION,
-        Verdicts.rule(engine.program(), shape.version, timeNs),
-        binding.toMap(shape.version),
-        timeNs,
-        timeNs,
-        Ruling.on(outcome, true, _ -> false).message(),
-        List.copyOf(evidence),
-        "",
-        List.of());
+            occasion.id(Verdict.Kind.VIOLATION, binding),
+            Verdict.Kind.VIOLATION,
+            Verdicts.rule(engine.program(), shape.version, timeNs),
+            binding.toMap(shape.version),
+            timeNs,
+            timeNs,
+            Ruling.on(outcome, true, _ -> false).message(),
+            List.copyOf(evidence),
+            "",
+            List.of())
+        .withSequence(occasion.sequence());
   }
 
   /**

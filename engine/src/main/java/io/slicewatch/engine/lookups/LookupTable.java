@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +45,6 @@ final class LookupTable {
   /** If an origin's keys are looked up themselves, how far back that can reach. Otherwise 0. */
   private final long keysReachNs;
 
-  private final long reachOfMatchNs;
-
   /** Holds the origins whose keys are unknown. */
   private final Binding anyKey;
 
@@ -70,7 +69,6 @@ final class LookupTable {
     this.unknown = Cells.allOf(Cells.UNKNOWN, given.length);
     this.open =
         new OpenEntries<>(map, key -> new KeyOrigins(key, lookup.durationNs(), taken.length));
-    this.reachOfMatchNs = lookup.reachOfMatchNs(rule.lookups());
     this.anyKey = new Binding(index, new byte[0]);
     List<Lookup> earlier = rule.lookups().subList(0, index);
     boolean looksUpKeys =
@@ -181,11 +179,7 @@ final class LookupTable {
 
   private void answer(JoinedEvent event, @Nullable KeyOrigins origins) {
     Origin match = findMatches(event, event.cells, origins);
-    byte[][] stamped = missing;
-    if (match != null) {
-      stamped = Objects.requireNonNull(match.stamped());
-      event.restsOnNs = Math.min(event.restsOnNs, Times.plus(match.stampedNs(), -reachOfMatchNs));
-    }
+    byte[][] stamped = match == null ? missing : Objects.requireNonNull(match.stamped());
     Cells.put(stamped, event.cells, given);
     if (event.others.isEmpty()
         && matches.size() == 1
@@ -252,6 +246,26 @@ final class LookupTable {
   /** Stores the origins of the last block up to a time, and forgets the rest of it. */
   void save(long untilNs) {
     open.close(origins -> origins.save(map, untilNs, scratch));
+  }
+
+  /**
+   * Takes the origins that an older text's table had at an edit. Call it before that one's {@link
+   * #save}.
+   */
+  void inherit(LookupTable old, long editNs, Runnable relief) {
+    int[] cells = lookup.taken().stream().mapToInt(old.lookup.taken()::indexOf).toArray();
+    Consumer<KeyOrigins> taker =
+        kept -> {
+          List<Origin> origins =
+              kept.matchableFrom(editNs).stream().map(origin -> origin.picking(cells)).toList();
+          new KeyOrigins(new Binding(index, kept.key.keys()), lookup.durationNs(), taken.length)
+              .replace(origins, map, scratch);
+          relief.run();
+        };
+    old.map
+        .walkChosen((key, _) -> key.mask() == old.index, key -> taker.accept(old.open.peek(key)))
+        .finish();
+    old.open.forEach(taker);
   }
 
   /** Looks at a key that has come due by the rule's cut. */

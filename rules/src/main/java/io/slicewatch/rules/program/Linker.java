@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import io.slicewatch.rules.InheritedLookups;
 import io.slicewatch.rules.Lengthening;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleKey;
@@ -202,6 +203,9 @@ final class Linker {
           if (version != null && removed.add(name)) {
             suspended.put(name, version.latest);
             version.suspension = reason;
+            versionsByName.getOrDefault(name, List.of()).stream()
+                .filter(running -> running.untilNs == Long.MAX_VALUE)
+                .forEach(running -> running.endsBySuspension = true);
           }
         });
   }
@@ -232,6 +236,10 @@ final class Linker {
       version.drainFromNs = change.fromNs();
       draining.add(version);
       VersionHistory successor = add(rule, change);
+      if (!successor.pastGapTypes.isEmpty() && InheritedLookups.arePossible(version.latest, rule)) {
+        version.heir = successor.index;
+        successor.forebear = version.index;
+      }
       draining.stream()
           .filter(old -> old.latest.name().equals(rule.name()))
           .forEach(old -> old.successors.put(change.fromNs(), successor));

@@ -75,6 +75,14 @@ final class VersionHistory {
   /** The text that was applied last. */
   Rule latest;
 
+  /**
+   * The indexes of the versions from which this one gets origins to look up, and to which it gives
+   * them.
+   */
+  int forebear = RuleVersion.NONE;
+
+  int heir = RuleVersion.NONE;
+
   LongerTimers longerTimers = LongerTimers.NONE;
   int ownParameter = OwnKeys.NONE;
   long drainFromNs = Long.MAX_VALUE;
@@ -83,6 +91,9 @@ final class VersionHistory {
 
   /** Why its rule was suspended, if that is what removed it. */
   @Nullable String suspension;
+
+  /** True also of an old text that was still finishing its instances. */
+  boolean endsBySuspension;
 
   /** The time of the first change that a later release made, by which 0.1.0 had surely stopped. */
   long firstReleaseUntilNs = Long.MAX_VALUE;
