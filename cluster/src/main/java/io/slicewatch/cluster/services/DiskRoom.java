@@ -77,6 +77,11 @@ public record DiskRoom(long freeBytes, long passingBytes, long grownBytes) {
     return freeBytes - bytes >= TILES_LEAVE_BYTES;
   }
 
+  /** No lane is trimmed until a lost copy's replacement has its tiles, so they go as checkpoints. */
+  public boolean takesTilesOfARepair(long bytes) {
+    return freeBytes - bytes >= DiskBudget.LAST_BYTES;
+  }
+
   public boolean takesEvents() {
     return freeBytes >= EVENTS_LEAVE_BYTES;
   }

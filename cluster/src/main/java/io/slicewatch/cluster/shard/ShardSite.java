@@ -62,6 +62,9 @@ final class ShardSite implements VerdictSink {
   private Program program;
   private long cpuNs;
 
+  /** Whether this is a new copy, and one that it may replace is down. Any thread reads it. */
+  private volatile boolean isRepair;
+
   ShardSite(Context context, NodeServices services, ClusterMap map, ShardCopy copy) {
     this.context = context;
     this.services = services;
@@ -74,10 +77,22 @@ final class ShardSite implements VerdictSink {
     this.publisher = new VerdictPublisher(context);
     this.tiles =
         new TileFolder(
-            context.disk().tiles(folder() + "/tiles", bytes -> diskRoom().takesTiles(bytes)),
+            context.disk().tiles(folder() + "/tiles", this::takesTiles),
             context.random());
     this.checkpointedTiles = tiles.hold(tiles.files.names());
     limitVerdicts();
+    reviewRepair();
+  }
+
+  private boolean takesTiles(long bytes) {
+    return isRepair ? diskRoom().takesTilesOfARepair(bytes) : diskRoom().takesTiles(bytes);
+  }
+
+  private void reviewRepair() {
+    List<ShardCopy> live = map.shards().stream().filter(ShardCopy::live).toList();
+    isRepair =
+        live.stream().noneMatch(other -> other.id() == copy.id())
+            && live.stream().anyMatch(other -> !map.isUp(other.node()) && rangeOf(other).overlaps(range));
   }
 
   DiskRoom diskRoom() {
@@ -109,6 +124,7 @@ final class ShardSite implements VerdictSink {
     if (changed) {
       program = services.programs().of(map, change());
     }
+    reviewRepair();
   }
 
   /** The number of the newest change that is in force. */

@@ -4,10 +4,13 @@ import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.node.NodeAgent;
 import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.verdicts.Retention;
 import io.slicewatch.engine.order.SharedRoom;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.invariants.Invariant;
@@ -50,7 +53,7 @@ public final class Strain implements Backlog {
   /** With this many instances, a copy's turn covers only half a second of its input. */
   private static final int BUCKETS = 10_500;
 
-  /** Enough for those to stay out of tiles, which a new copy cannot fetch onto a small disk. */
+  /** With more, a burst would be sorted without borrowing. */
   private static final long MEMORY_BYTES = 64 << 20;
 
   private static final long SLOW_TURN_NS = MILLISECONDS.toNanos(1_500);
@@ -78,9 +81,14 @@ public final class Strain implements Backlog {
   private final List<Tenant> tenants;
   private final ClockLimits limits;
   private final Consumer<String> history;
+
+  /** Without them, a whole backlog fits in a copy's inbox. */
+  private final boolean hasBursts;
+
+  private final boolean fillsDisks;
   private Runnable endBallast = () -> {};
-  private boolean isBursting = true;
-  private boolean hasFilledDisks;
+  private boolean isEased;
+  private boolean areDisksSmall;
 
   public Strain(
       SimulatedCluster cluster,
@@ -93,6 +101,8 @@ public final class Strain implements Backlog {
     this.tenants = tenants;
     this.limits = limits;
     this.history = history;
+    this.hasBursts = random.nextInt(3) > 0;
+    this.fillsDisks = hasBursts && random.nextBoolean();
   }
 
   /** The ballast needs one range, with memory for its instances, and a node to spare. */
@@ -130,29 +140,27 @@ public final class Strain implements Backlog {
     world.runFor(Duration.ofSeconds(2));
     history.accept("the shards' turns take " + Duration.ofNanos(SLOW_TURN_NS));
     world.costs().setPriceOfTurn(SLOW_TURN_NS);
-    // Without bursts, a whole backlog fits in a copy's inbox.
-    boolean hasBursts = random.nextInt(3) > 0;
     if (hasBursts) {
       keepBursting(ballast);
     }
     cluster.hosts().forEach(this::keepBorrowing);
+    keepChangingTheMap(new Operator(cluster));
     world.runFor(Duration.ofSeconds(random.nextInt(40, 90)));
-    hasFilledDisks = hasBursts && random.nextBoolean();
-    if (hasFilledDisks) {
+    if (fillsDisks) {
       loseANodeOnSmallDisks();
     }
   }
 
   @Override
   public void ease() {
-    isBursting = false;
+    isEased = true;
     endBallast.run();
     world.costs().setPriceOfTurn(EASED_TURN_NS);
   }
 
   @Override
   public boolean hasFilledDisks() {
-    return hasFilledDisks;
+    return fillsDisks;
   }
 
   private static void emitForEachBucket(Application ballast, String type) {
@@ -162,10 +170,19 @@ public final class Strain implements Backlog {
   }
 
   private void keepBursting(Application ballast) {
-    for (int i = 0; isBursting && i < BURST_EVENTS; i++) {
+    for (int i = 0; !isEased && !areDisksSmall && i < BURST_EVENTS; i++) {
       ballast.emit("ballast_blob", Map.of("id", "b" + i, "body", BODY));
     }
     world.schedule(random.nextLong(BETWEEN_BURSTS_NS / 2, BETWEEN_BURSTS_NS * 3 / 2), () -> keepBursting(ballast));
+  }
+
+  /** A real cluster's map changes often. This sets a limit that the verdicts never reach. */
+  private void keepChangingTheMap(Operator operator) {
+    String bytes = Long.toString(NodeFaults.USUAL_CAPACITY_BYTES + world.elapsedNs());
+    operator.request(OperatorRequest.SetValue.of(Retention.SIZE_KEY, bytes), _ -> {});
+    if (!isEased) {
+      world.schedule(random.nextLong(2 * LONGEST_LOAN_NS), () -> keepChangingTheMap(operator));
+    }
   }
 
   /** Stands for a copy on another thread, whose passes take the whole room. */
@@ -192,7 +209,7 @@ public final class Strain implements Backlog {
     history.accept("the disks are nearly full, and node %d is killed".formatted(lost.id()));
     Runnable calm = limits.begin(Duration.ZERO);
     tenants.forEach(Tenant::noteFaultOfCluster);
-    isBursting = false;
+    areDisksSmall = true;
     long freeBytes = RESERVE_BYTES + random.nextLong(TRIMMED_BYTES / 2, TRIMMED_BYTES);
     disks.forEach(disk -> disk.setCapacity(disk.usedBytes() + freeBytes));
     lost.kill();
@@ -210,6 +227,6 @@ public final class Strain implements Backlog {
     cluster.boot(lost);
     calm.run();
     world.costs().setPriceOfTurn(SLOW_TURN_NS);
-    isBursting = true;
+    areDisksSmall = false;
   }
 }

@@ -276,6 +276,23 @@ class SmallDisksTest {
     }
   }
 
+  /** Until it has, no lane is trimmed. */
+  @Test
+  void aLostCopysReplacementGetsItsTilesThoughNoOtherTileHasRoom() {
+    try (ShardRig rig = new ShardRig(RULES, new Shape(3, 3, 1, 1, 8 << 20, Duration.ofSeconds(30)))) {
+      Application source = rig.source("till", "keep");
+      rig.play(KEPT, 5, i -> source.emit("keep", Map.of("id", "k" + i)));
+      rig.run(20);
+      Host lost = rig.world.host(rig.copies().getFirst().node());
+      assertThat(lost.disk().paths()).anyMatch(path -> path.endsWith(".tile"));
+      leaveFree(rig, 400 * MIB);
+
+      lost.kill();
+
+      rig.await(() -> rig.isSettled() && rig.copies().stream().allMatch(c -> c.node() != lost.id()));
+    }
+  }
+
   private static void stallShards(ShardRig rig) {
     rig.world.network().setFilter((_, _, message) -> message instanceof Delivery);
   }
