@@ -39,7 +39,8 @@ class LastEventsTest extends Scenarios {
         """
         event hold(hold: key) event capture(hold: key) event release(hold: key)
         rule held per hold { expect capture only after hold within 3s %s else fail "no hold" }
-        """.formatted(ending);
+        """
+            .formatted(ending);
     program = Program.of(RuleSet.compile(rule));
     trace.notice(new Opened(at(0), silent(0, "hold")));
     trace.capture(4, "soon", 1).capture(12, "before", 1);
