@@ -21,7 +21,7 @@ No checkpoint is written during a transfer. So the offsets that lanes may be tri
 
 ## When it copies
 
-The trail must be over 45 s, and over twice what the last transfer took.
+The trail must be over 45 s, and over twice what the last transfer took, up to three minutes.
 
 | The state costs, at 11 ns a byte | It copies |
 |---|---|

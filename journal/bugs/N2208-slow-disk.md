@@ -30,4 +30,4 @@ A log without connected sources now leaves two distrusted nodes, and takes no di
 
 `SlowAnswersTest.logsStayOffADiskThatIsSlowOnlyUnderThem` was expected to fail, and passes.
 
-**Left.** A log with connected sources stays on two disks that are both slow.
+**Left.** A log with connected sources stays on two disks that are both slow, since under full load an idle disk always seems faster. `SlowNodeTest.aLaneWithSourcesLeavesTwoSlowDisks` is expected to fail.

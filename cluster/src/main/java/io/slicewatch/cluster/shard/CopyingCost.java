@@ -56,7 +56,7 @@ final class CopyingCost {
    * @param isDue whether copying may take time from the leader
    */
   Choice choose(long trailNs, long stateBytes, long transferNs, boolean isDue) {
-    if (trailNs <= Math.max(LONG_TRAIL_NS, 2 * transferNs)) {
+    if (trailNs < Math.clamp(2 * transferNs, LONG_TRAIL_NS, Lead.MOST_TRAIL_NS)) {
       return Choice.REPLAY;
     }
     double copyingNs = (double) stateBytes * NS_A_STATE_BYTE;

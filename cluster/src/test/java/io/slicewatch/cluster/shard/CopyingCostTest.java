@@ -18,6 +18,7 @@ class CopyingCostTest {
     "few events that are cheap,            50, 0.01, 1000,  500,  0, true,  REPLAY",
     "many events and no measure,           50, 0,  200000,  500,  0, true,  COPY",
     "a trail that the last transfer left,  60, 0.5,  1000,   50, 60, true,  REPLAY",
+    "three minutes whatever that took,    180, 0.5,  1000,  900, 600, true, COPY",
   })
   void choosesByWhatEachWouldCost(
       String situation,

@@ -77,6 +77,18 @@ class SlowNodeTest {
     }
   }
 
+  @Test
+  @KnownBug("N2208")
+  void aLaneWithSourcesLeavesTwoSlowDisks() {
+    try (Pingers rig = new Pingers(5, 1, 0)) {
+      List<Integer> pair = rig.lane(0).open().holders();
+      pair.forEach(node -> rig.world.host(node).disk().setSyncTime(Duration.ofMillis(450)));
+      rig.ping(90);
+
+      assertThat(rig.lane(0).open().holders()).doesNotContainAnyElementsOf(pair);
+    }
+  }
+
   /** Its lane's sources would have to connect to a machine that has no more time for them. */
   @Test
   void aStarvedPrimaryKeepsItsLogsUntilItsHeirHasTimeToSpare() {
