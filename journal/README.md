@@ -181,6 +181,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [pausing-twins](pausing-twins.md): Pausing twins, and what else a stall cost
 - [catching-up-by-copying](catching-up-by-copying.md): When a twin takes its leader's state, and what it has meanwhile
 - [scripts-of-backlogs](scripts-of-backlogs.md): The testers' scripts of backlogs, records and tools, run again
+- [ten-minutes-of-backlog](ten-minutes-of-backlog.md): Ten minutes of backlog, on real processes
 - [feeding-leaders](feeding-leaders.md): Feeding the leaders in a backlog
 
 ## Benchmarks

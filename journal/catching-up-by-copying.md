@@ -39,3 +39,5 @@ Both states are the function of the same logs, and either may publish. Only the 
 
 Keeping the state shifted the simulator's random draws, and `BacklogTest` then missed a transfer that it expects. The twin had looked 2 s before its leader was prompt, and again when its own trail was down to 41 s.
 Over half of its looks found no leader at all, since that had last been heard too long before. It now looks whenever it hears the leader.
+
+That was then too quick for `RunawayRuleTest`. A rule that had held both twins back was removed, one leapt two minutes ahead, and the other copied it an instant before it would have leapt too. A trail must now have been long for a second.

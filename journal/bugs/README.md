@@ -874,6 +874,8 @@ read only by its author.
 | [N8454](N8454-two-old-copies-ask-each-other.md) | fixed | during a move, two late copies gave up their states for each other |
 | [N8455](N8455-no-command-for-lost-twins.md) | fixed | when both twins of a shard were lost, `status` gave no command that helped |
 | [N8456](N8456-a-late-rule-with-no-wait.md) | fixed | `status` could show a long lag and name no wait |
+| [N8457](N8457-a-rule-is-suspended-while-its-copy-still-works.md) | fixed | a rule was suspended for memory while its copy was still working off a burst |
+| [N8458](N8458-a-rule-is-suspended-for-a-small-part-of-the-memory.md) | open | when many rules fill the memory together, one with little of it is suspended in vain |
 | [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |

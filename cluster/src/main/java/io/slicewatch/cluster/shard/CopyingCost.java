@@ -25,7 +25,11 @@ final class CopyingCost {
     COPY_AT_ONCE
   }
 
+  /** Twins may leap a moment apart, as when a rule that held both back is removed. */
+  private static final long SETTLED_NS = TimeUnit.SECONDS.toNanos(1);
+
   private final long firstCutNs;
+  private long trailsSinceNs = Long.MAX_VALUE;
   private long measuredFromNs;
   private long measuredFromCpuNs;
   private double eventsPerNs;
@@ -49,6 +53,19 @@ final class CopyingCost {
       measuredFromNs = cutNs;
       measuredFromCpuNs = cpuNs;
     }
+  }
+
+  /**
+   * Takes how far the copy trails, which is 0 while no leader is heard, and tells whether that has
+   * been long for a while.
+   */
+  boolean staysFarBehind(long trailNs, long cutNs, long nowNs) {
+    if (trailNs >= LONG_TRAIL_NS) {
+      trailsSinceNs = Math.min(trailsSinceNs, nowNs);
+    } else if (trailNs > 0 || nowNs - cutNs < LONG_TRAIL_NS) {
+      trailsSinceNs = Long.MAX_VALUE;
+    }
+    return trailNs >= LONG_TRAIL_NS && nowNs - trailsSinceNs >= SETTLED_NS;
   }
 
   /**

@@ -74,7 +74,10 @@ final class RuleShares {
 
   private Map<Integer, Account> accounts = Map.of();
 
-  /** For how long the node has been out of memory with no rule stopped or added. */
+  /**
+   * For how long the node has been out of memory with no rule stopped or added. The time in which
+   * the copy works off what it had taken in does not count, since that may yet free the memory.
+   */
   private long fullNs;
 
   private List<Integer> running = List.of();
@@ -109,10 +112,11 @@ final class RuleShares {
       Account before = accounts.get(stats.rule());
       next.put(stats.rule(), after(before, stats, cutNs, othersNs, isBehind, elapsedNs));
     }
+    boolean hasTakenEvents = matchesIn(next) > matchesIn(accounts);
     accounts = next;
     List<Integer> ranBefore = running;
     running = furthestFirst.stream().map(RuleVersion::index).sorted().toList();
-    fullNs = isOutOfMemory && running.equals(ranBefore) ? fullNs + elapsedNs : 0;
+    fullNs = isOutOfMemory && running.equals(ranBefore) ? fullNs + (hasTakenEvents ? 0 : elapsedNs) : 0;
     Map<String, String> reasons = new LinkedHashMap<>();
     for (Account each : next.values()) {
       RuleVersion rule = engine.program().rule(each.stats.rule());
@@ -126,6 +130,10 @@ final class RuleShares {
       heaviest(engine).forEach(rule -> reasons.put(rule, ShardLoad.FILLED_MEMORY));
     }
     return reasons;
+  }
+
+  private static long matchesIn(Map<Integer, Account> accounts) {
+    return accounts.values().stream().mapToLong(account -> account.stats.matches()).sum();
   }
 
   /** Returns the rules that take the most memory. One that is alone keeps no other waiting. */

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.EventBlock;
@@ -53,6 +54,53 @@ class RuleSharesTest {
     assertThat(suspended(BUCKET, 0.3, 0)).isEmpty();
   }
 
+  /** What a copy has already taken in may end the burst that filled its memory. */
+  @Test
+  void aFullMemorySuspendsNoRuleWhileTheCopyStillHasEventsToWorkOff() {
+    assertThat(suspendedForMemory(2, 100, 100)).isEmpty();
+    assertThat(suspendedForMemory(2, 100, 164)).hasSize(1);
+  }
+
+  /** It would lose all its instances, and the copy would be as full as before. */
+  @Test
+  @KnownBug("N8458")
+  void noRuleIsSuspendedAloneForAFortiethOfTheMemory() {
+    assertThat(suspendedForMemory(40, 0, 64).size()).isNotEqualTo(1);
+  }
+
+  /** Has a copy out of memory for some seconds, in the first of which it still takes events. */
+  private static Set<String> suspendedForMemory(int count, int busySeconds, int seconds) {
+    StringBuilder rules = new StringBuilder("event call(client: key)\n");
+    for (int rule = 0; rule < count; rule++) {
+      rules.append("rule r" + rule + " per client { expect call at most once in any 1h }\n");
+    }
+    Program program = Program.of(RuleSet.compile(rules.toString()));
+    BitSet all = new BitSet();
+    all.set(0, count);
+    Sources sources = new Sources();
+    RuleShares shares = new RuleShares();
+    Set<String> suspended = new TreeSet<>();
+    try (Engine engine = Engine.create(program, PositionRange.ALL, sources, _ -> {})) {
+      for (int second = 0; second <= seconds; second += 2) {
+        if (second <= busySeconds) {
+          engine.apply(calls(program, sources, START_NS + second), all);
+          engine.advance(all, START_NS + second);
+        }
+        suspended.addAll(shares.review(engine, _ -> START_NS, true, 2 * SECOND_NS).keySet());
+      }
+    }
+    return suspended;
+  }
+
+  private static EventBlock calls(Program program, Sources sources, long atNs) {
+    EventBlock calls = new EventBlock(CLIENTS);
+    int type = program.typesNamed("call").getFirst().index();
+    for (int i = 0; i < CLIENTS; i++) {
+      calls.add(type, atNs, sources.intern("gateway", 0), i, Keys.pack("c" + i), 0);
+    }
+    return calls;
+  }
+
   /** Runs for 100 s. A pace is the event time that a rule judges in a second. */
   private static Set<String> suspended(String rules, double pace, double othersPace) {
     Program program = Program.of(RuleSet.compile(rules));
@@ -62,15 +110,10 @@ class RuleSharesTest {
     others.set(0, program.rules().size());
     others.andNot(bucket);
     Sources sources = new Sources();
-    EventBlock calls = new EventBlock(CLIENTS);
-    int type = program.typesNamed("call").getFirst().index();
-    for (int i = 0; i < CLIENTS; i++) {
-      calls.add(type, START_NS, sources.intern("gateway", 0), i, Keys.pack("c" + i), 0);
-    }
     Set<String> suspended = new TreeSet<>();
     RuleShares shares = new RuleShares();
     try (Engine engine = Engine.create(program, PositionRange.ALL, sources, _ -> {})) {
-      engine.apply(calls, bucket);
+      engine.apply(calls(program, sources, START_NS), bucket);
       for (long ns = 0; ns <= 100 * SECOND_NS; ns += 2 * SECOND_NS) {
         engine.advance(bucket, START_NS + (long) (pace * (double) ns));
         engine.advance(others, START_NS + (long) (othersPace * (double) ns));

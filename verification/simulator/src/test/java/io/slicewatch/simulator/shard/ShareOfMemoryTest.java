@@ -1,6 +1,5 @@
 package io.slicewatch.simulator.shard;
 
-import io.slicewatch.simulator.world.Costs;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -95,26 +94,6 @@ class ShareOfMemoryTest {
     assertThat(suspended()).containsOnlyKeys("visitors");
   }
 
-  /** What a copy has already taken in may end the burst that filled its memory. */
-  @Test
-  void noRuleIsSuspendedWhileTheCopiesStillWorkOffTheirInput() {
-    rig.play(12_000, 2, i -> shop.emit("visit", Map.of("id", "v" + i)));
-    rig.run(3);
-    Costs costs = rig.world.costs();
-    costs.startCountingInput();
-    rig.play(100, 1, i -> shop.emit("capture", Map.of("id", "c" + i)));
-    costs.setPriceOfInput(Duration.ofSeconds(15).toNanos() / costs.mostInputBytes());
-    rig.play(1000, 10, i -> shop.emit("capture", Map.of("id", "c" + i)));
-    exhaustBudgets();
-    long events = rig.total(ShardStatus::events);
-    rig.run(70);
-    long later = rig.total(ShardStatus::events);
-    rig.run(10);
-
-    assertThat(List.of(events, later, rig.total(ShardStatus::events))).doesNotHaveDuplicates();
-    assertThat(suspended()).isEmpty();
-  }
-
   @Test
   void noRuleIsSuspendedForMemoryThatSomethingElseHasFilled() {
     rig.play(12_000, 2, i -> shop.emit("visit", Map.of("id", "v" + i)));
@@ -192,10 +171,6 @@ class ShareOfMemoryTest {
           }
         });
     rig.run(3);
-    exhaustBudgets();
-  }
-
-  private void exhaustBudgets() {
     for (MemoryBudget budget : budgets()) {
       while (!budget.isExhausted()) {
         budget.add(0, 1 << 20);
