@@ -116,7 +116,8 @@ final class RuleShares {
     accounts = next;
     List<Integer> ranBefore = running;
     running = furthestFirst.stream().map(RuleVersion::index).sorted().toList();
-    fullNs = isOutOfMemory && running.equals(ranBefore) ? fullNs + (hasTakenEvents ? 0 : elapsedNs) : 0;
+    fullNs =
+        isOutOfMemory && running.equals(ranBefore) ? fullNs + (hasTakenEvents ? 0 : elapsedNs) : 0;
     Map<String, String> reasons = new LinkedHashMap<>();
     for (Account each : next.values()) {
       RuleVersion rule = engine.program().rule(each.stats.rule());

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.EventBlock;
@@ -9,6 +8,7 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Keys;
 import java.util.BitSet;
 import java.util.Set;
