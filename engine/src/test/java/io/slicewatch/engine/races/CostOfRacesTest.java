@@ -191,6 +191,29 @@ final class CostOfRacesTest {
     assertThat(steps.get()).isLessThan(40L * credits);
   }
 
+  /** Its timer may fire before each event, which would leave every length of history possible. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ask", "ask or probe"})
+  void aSlidingCountIsJudgedByItsMarginAlone(String counted) {
+    for (int i = 0; i < 1200; i++) {
+      emit(i / 2, "shop" + i % 3, counted.equals("ask") || i % 2 == 0 ? "ask" : "probe", "quick", "");
+    }
+    AtomicLong steps = new AtomicLong();
+    RacingShards run =
+        shards(
+                """
+                event ask(k: key) event probe(k: key)
+                rule brief per k { expect %s at most 200 times in any 2ms }
+                rule long_ per k { expect %s at most 200 times in any 1s }
+                """.formatted(counted, counted),
+                5000)
+            .inTurns(1 << 20, engine -> steps.set(engine.stats().stream().filter(each -> each.rule() == 0).mapToLong(each -> each.steps()).sum()))
+            .whole();
+
+    assertThat(run.verdicts).hasSize(1000).allMatch(Verdict::isViolation);
+    assertThat(steps.get()).isLessThan(1200);
+  }
+
   /** Each of those calls was once paired with each of those tenants' events. */
   @Test
   void eventsThatShareNoKeyRaceOnlyInAnInstanceThatHasBoth() {
