@@ -94,7 +94,7 @@ final class CostOfSumsTest {
   }
 
   private static long payment(int index) {
-    return 1 + index * 37 % 99;
+    return 1 + 37L * index % 99;
   }
 
   private static Run run(String failingLine, IntToLongFunction amount, int... errorsMs) {
