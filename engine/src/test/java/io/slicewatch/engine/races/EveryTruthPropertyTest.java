@@ -1,5 +1,13 @@
 package io.slicewatch.engine.races;
 
+import java.util.Set;
+
+import io.slicewatch.rules.program.Program;
+
+import io.slicewatch.rules.program.AppliedRules;
+
+import io.slicewatch.rules.RuleSet;
+
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
@@ -42,6 +50,20 @@ final class EveryTruthPropertyTest {
 
   static Stream<RacedTrace> tracesWithLookups() {
     return RandomCase.seedsOfLookups(100).mapToObj(RacedTrace::new);
+  }
+
+  /** Their races are never replayed. */
+  static Stream<RacedTrace> slidingCounts() {
+    return RandomCase.seeds(60).mapToObj(seed -> new RacedTrace(seed, 50, start -> slidingCount(start, 2)));
+  }
+
+  private static String slidingCount(RandomCase start, int least) {
+    return RacedTrace.COMMON_EVENTS
+        + "rule sliding per a { expect %s at most %d times in any %dms }"
+            .formatted(
+                List.of("x", "x or y", "x if n > 0").get(start.random.nextInt(3)),
+                least + start.random.nextInt(2),
+                Math.max(1, start.tickNs * start.random.nextInt(1, 20) / 1_000_000));
   }
 
   private static Finding finding(Verdict verdict) {
@@ -127,7 +149,7 @@ final class EveryTruthPropertyTest {
   }
 
   @ParameterizedTest
-  @MethodSource({"traces", "tracesWithLookups"})
+  @MethodSource({"traces", "tracesWithLookups", "slidingCounts"})
   void everyViolationHappenedWhateverTheTrueTimesAndNoFailureGoesUnreported(RacedTrace trace) {
     List<Verdict> verdicts = trace.verdicts(trace.shards(1000).whole());
     List<TraceEvent> asStamped = trace.stamped.stream().map(Stamped::event).toList();
@@ -218,7 +240,7 @@ final class EveryTruthPropertyTest {
   }
 
   @ParameterizedTest
-  @MethodSource({"traces", "tracesWithLookups"})
+  @MethodSource({"traces", "tracesWithLookups", "slidingCounts"})
   void verdictsDoNotDependOnBatchesRestartsOrSplits(RacedTrace trace) {
     int entryEvents = trace.given.random.nextInt(1, 6);
     List<Verdict> whole = trace.verdicts(trace.shards(1000).whole());
@@ -232,6 +254,18 @@ final class EveryTruthPropertyTest {
       assertThat(whole.contains(verdict)).as(describe(trace, slice, whole, verdict)).isTrue();
     }
     assertThat(shaken).containsExactlyInAnyOrderElementsOf(whole);
+  }
+
+  @ParameterizedTest
+  @MethodSource("slidingCounts")
+  void norOnWhereAStretchEndsAroundAnEdit(RacedTrace trace) {
+    RandomCase given = trace.given;
+    AppliedRules edit = new AppliedRules(RuleSet.compile(slidingCount(given, 4)), trace.stamped.get(25).timeNs(), Set.of("x", "y"));
+    Program program = Program.of(List.of(AppliedRules.always(given.rules), edit), 0);
+    long endNs = trace.endNs + RacedTrace.RUN_ON_NS;
+
+    assertThat(trace.verdicts(new RacingShards(program, trace.stamped, endNs, 2).shaken(given.random, 3 * given.tickNs)))
+        .containsExactlyInAnyOrderElementsOf(trace.verdicts(new RacingShards(program, trace.stamped, endNs, 1000).whole()));
   }
 
   @ParameterizedTest
