@@ -1,5 +1,11 @@
 package io.slicewatch.simulator.shard;
 
+import java.util.regex.Pattern;
+
+import javax.management.ObjectName;
+
+import javax.management.JMException;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,7 +50,7 @@ class EditsAndMemoryTest {
   }
 
   @Test
-  void aNodeKeepsNoOldProgramAndNoLinesOfAVersionThatHasStopped() {
+  void aNodeKeepsNoOldProgramAndNoLinesOfAVersionThatHasStopped() throws JMException {
     shop.emit("pay", Map.of("id", "twice"));
     long beforeBytes = heapAfterEdits(10);
 
@@ -52,7 +58,7 @@ class EditsAndMemoryTest {
 
     assertThat(grownBytes / (NODES * RULES * EDITS))
         .as("bytes for each version")
-        .isLessThan(12 << 10);
+        .isPositive().isLessThan(12 << 10);
     shop.emit("pay", Map.of("id", "twice"));
     rig.run(3);
     assertThat(rig.violated("once", "id")).containsExactly("twice");
@@ -121,7 +127,7 @@ class EditsAndMemoryTest {
     return apply("expect e followed by pay within " + (1000 - number) + "m", true);
   }
 
-  private long heapAfterEdits(int count) {
+  private long heapAfterEdits(int count) throws JMException {
     for (int i = 0; i < count; i++) {
       edit(programs.size());
     }
@@ -130,8 +136,16 @@ class EditsAndMemoryTest {
     assertThat(programs.stream().filter(program -> program.get() != null).count())
         .as("programs on the heap")
         .isLessThanOrEqualTo(2);
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed()
-        - rig.cluster.hosts().stream().mapToLong(host -> host.disk().heapBytes()).sum();
+    return liveBytes() - rig.cluster.hosts().stream().mapToLong(host -> host.disk().heapBytes()).sum();
+  }
+
+  /** The heap in use would include the dead space that a collection leaves in regions which are nearly full. */
+  private static long liveBytes() throws JMException {
+    Object histogram =
+        ManagementFactory.getPlatformMBeanServer()
+            .invoke(new ObjectName("com.sun.management:type=DiagnosticCommand"), "gcClassHistogram", new Object[] {null}, new String[] {String[].class.getName()});
+    return Pattern.compile("(?m)^ *\\d+: +\\d+ +(\\d+) +(?!.*jdk.internal.vm.Filler)").matcher(histogram.toString()).results()
+        .mapToLong(row -> Long.parseLong(row.group(1))).sum();
   }
 
   private Message apply(String body, boolean fresh) {
