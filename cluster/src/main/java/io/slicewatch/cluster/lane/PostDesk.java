@@ -211,6 +211,19 @@ public final class PostDesk implements Actor {
     }
   }
 
+  /**
+   * The answer to a repeat whose tag was still ahead, and so does not date the first try. Level 4.
+   *
+   * @param takenByNs the lane had taken that try by then
+   */
+  record EarlyRepeat(Return answer, long takenByNs) implements LaneMessage {
+    static LaneMessage orPlain(Return answer, ClusterMap map, long nowNs) {
+      Post.Taken taken = answer.taken;
+      boolean isEarly = taken != null && taken.repeated() > 0 && taken.tag().timeNs() > nowNs;
+      return isEarly && map.level() >= Release.FOURTH_LEVEL ? new EarlyRepeat(answer, nowNs) : answer;
+    }
+  }
+
   /** A post that its lane has not answered yet. */
   private static final class Open {
     final Address caller;
@@ -284,7 +297,8 @@ public final class PostDesk implements Actor {
     noteSuspension();
     switch (message) {
       case Submit submit -> submit(from, submit);
-      case Return answer -> answered(answer);
+      case Return answer -> answered(answer, clock.nowNs());
+      case EarlyRepeat repeat -> answered(repeat.answer(), repeat.takenByNs());
       case Ask _ -> {
         reach.start();
         context.send(from, report((int) from.id()));
@@ -497,7 +511,7 @@ public final class PostDesk implements Actor {
     }
   }
 
-  private void answered(Return answer) {
+  private void answered(Return answer, long takenByNs) {
     Open post = open.get(answer.id());
     // Backpressure says that nothing was taken, which is known only once every copy has had it.
     if (post == null || (answer.busy() != null && --post.unansweredCopies > 0)) {
@@ -511,7 +525,7 @@ public final class PostDesk implements Actor {
       context.send(post.caller, new Reread(answer.id(), answer.stale().change()));
       return;
     }
-    if (answer.busy() != null || wasOvertaken(post, answer.taken())) {
+    if (answer.busy() != null || wasOvertaken(post, answer.taken(), takenByNs)) {
       turnAway(post);
     } else if (post.forward.post().arrival() != null
         && context.monotonicNs() - post.submittedNs > Protocol.MAX_ERROR_NS) {
@@ -549,13 +563,13 @@ public final class PostDesk implements Actor {
    * Whether a post's client gave up on this node, and a try at another was taken first. The bounds
    * of that second try then miss when its events happened.
    */
-  private boolean wasOvertaken(Open post, Post.@Nullable Taken taken) {
+  private static boolean wasOvertaken(Open post, Post.@Nullable Taken taken, long takenByNs) {
     Post.Arrival arrival = post.forward.post().arrival();
     return arrival != null
         && taken != null
         && taken.repeated() > 0
         && post.forward.post().parts().getFirst().numbering() != Post.Numbering.NODE
-        && Math.min(taken.tag().timeNs(), clock.nowNs()) - arrival.earliestNs() > STALL_NS;
+        && Math.min(taken.tag().timeNs(), takenByNs) - arrival.earliestNs() > STALL_NS;
   }
 
   /** After a refusal, a repeat under the same incarnation could not be answered with certainty. */
