@@ -123,6 +123,7 @@ final class LaneRig implements Log {
   /** The lane's answers to posts. */
   List<LaneMessage> answers() {
     return toAgent.stream()
+        .map(sent -> sent instanceof PostDesk.EarlyRepeat repeat ? repeat.answer() : sent)
         .filter(PostDesk.Return.class::isInstance)
         .map(answer -> ((PostDesk.Return) answer).answer())
         .toList();
