@@ -34,4 +34,6 @@ Reading the settings every few seconds was the first idea, and would not do: a c
 - Compaction that was turned off again while no command ran. Holes in a backlog are a gap unless a producer that the partition remembers has used transactions.
 - A position with no epoch, which baf7057 stored. It is a gap if its topic is replicated and has ever changed its leader. New positions get an epoch at once.
 
-**Limits.** With transactions, a consumer cannot tell a marker or an aborted record from one that was compacted away, and Kafka keeps no history of settings. Only a gap after every stop would cover that. On a busy topic, records from the moment of the first start may be late in their lanes, so that `--fresh` still leaves some gaps.
+**Since then** the stored batches decide what a hole was, and no setting does: see [V9](V9-kafka-promises-too-much.md).
+
+**Limits.** On a busy topic, records from the moment of the first start may be late in their lanes, so that `--fresh` still leaves some gaps.

@@ -94,7 +94,7 @@ read only by its author.
 | [V6](V6-stored-times-lose-their-bounds.md) | fixed | a stored time lost its error bound |
 | [V7](V7-refused-posts-without-gaps.md) | fixed | a refused post left no gap, or one in the wrong place |
 | [V8](V8-slow-posts.md) | fixed | a post without a time was blamed for slow answers, a slow link or the post before it |
-| [V9](V9-kafka-promises-too-much.md) | partly fixed | Kafka partitions promised too much |
+| [V9](V9-kafka-promises-too-much.md) | fixed | Kafka partitions promised too much |
 | [V10](V10-sources-not-waited-for.md) | fixed | new sources and drops that nobody waited for |
 | [V11](V11-withdrawals-that-never-came.md) | fixed | a false violation was never withdrawn |
 | [V12](V12-lost-suspension.md) | fixed | cluster time lost a suspension |

@@ -1,6 +1,6 @@
 # V9: Kafka partitions promised too much
 
-State: partly fixed
+State: fixed
 
 **Found by** a model, in a review of the feeds that it then reproduced on real brokers. Each gave false violations.
 
@@ -31,9 +31,17 @@ producers do not ask for all. Without `DescribeConfigs`, that goes for any parti
 **What no broker shows.** A producer that is cut off or down, or a follower that answers the command but not its leader, broke the default `--max-delay` of 1 s.
 [W17](W17-idle-partition-promises.md) took that default away. The delay is now the operator's statement, and includes retries and replication.
 
-**Left.** No false violation is known. A compacted topic with transactions still gets a gap after a stop of over 2 s. A consumer sees the same hole for a marker as for a record that was compacted away. `KafkaFaultsTest.aTransactionsMarkerInACompactedTopicIsNoGap` shows it, and is expected to fail.
+**Markers that passed for compacted records.** A compacted topic with transactions got a gap after each stop of over 2 s, since a consumer sees the same hole for both.
+The batches as the broker stores them do differ: a marker is a control batch, an aborted record is still there, and compaction leaves a batch with fewer records than offsets, or no batch.
+`OffsetAudit` fetches those for the holes of a backlog, and that alone decides. The guesses from the topic's settings and from its producers are deleted, so this also finds compaction that was turned off again ([L21](L21-kafka-records-skipped.md)).
 
-Three ways to tell them apart were weighed, and none was built:
+It errs only towards a gap: a record that goes between the consumer's fetch and the audit's counts as missed. A backlog with holes is fetched twice, though not unpacked twice.
+It uses classes beneath Kafka's public client, so a new version of that may not compile. `KafkaFaultsTest.aTransactionsMarkerInACompactedTopicIsNoGap` was expected to fail, and
+`aRecordThatWasCompactedAwayIsAGapWhateverTheSettingsSayNow` has a real broker's cleaner.
+
+A takeover that reads IDs again asks the same question, and no longer goes by the settings either.
+
+Three ways within the public client were weighed before:
 
 | Way | Why not |
 |---|---|

@@ -36,7 +36,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.slf4j.Logger;
@@ -52,11 +52,13 @@ final class Brokers implements AutoCloseable {
    *
    * @param id new when it is deleted and made again
    * @param copies by partition
+   * @param leaders of the partitions that have one
    */
-  record Topic(String name, Uuid id, List<Copies> copies) {
+  record Topic(String name, Uuid id, List<Copies> copies, Map<Integer, Node> leaders) {
     static Topic of(TopicDescription found) {
       return new Topic(
-          found.name(), found.topicId(), found.partitions().stream().map(Copies::of).toList());
+          found.name(), found.topicId(), found.partitions().stream().map(Copies::of).toList(),
+ found.partitions().stream().filter(each -> each.leader() != null && !each.leader().isEmpty()).collect(Collectors.toMap(TopicPartitionInfo::partition, TopicPartitionInfo::leader)));
     }
 
     int partitions() {
@@ -101,17 +103,11 @@ final class Brokers implements AutoCloseable {
   /**
    * A topic's settings.
    *
-   * @param mayBeCompacted false only if its settings say that it is not
    * @param leastInSync a partition with fewer replicas in sync turns producers away
    */
-  record Policy(boolean mayBeCompacted, int leastInSync) {
+  record Policy(int leastInSync) {
     /** For a topic whose settings cannot be read, and which may need every replica. */
-    static final Policy UNKNOWN = new Policy(true, Integer.MAX_VALUE);
-
-    /** Offsets are missing. Unless transactions can explain that, compaction was on for a while. */
-    Policy withHoles(boolean mayHaveTransactions) {
-      return new Policy(mayBeCompacted || !mayHaveTransactions, leastInSync);
-    }
+    static final Policy UNKNOWN = new Policy(Integer.MAX_VALUE);
 
     boolean takesWrites(Copies copies) {
       return 1 + copies.followers.size() >= Math.min(leastInSync, copies.count);
@@ -143,6 +139,7 @@ final class Brokers implements AutoCloseable {
    */
   private final Admin describer;
 
+  private final OffsetAudit audit;
   private final RareWarning lacksRight = new RareWarning(LOG);
 
   Brokers(Map<String, String> client) {
@@ -154,6 +151,7 @@ final class Brokers implements AutoCloseable {
     settings.put("metadata.max.age.ms", "5000");
     admin = Admin.create(settings);
     describer = Admin.create(settings);
+    audit = new OffsetAudit(new Consumers(client).config());
   }
 
   CompletableFuture<Topic> describe(String topic) {
@@ -216,18 +214,17 @@ final class Brokers implements AutoCloseable {
     copies.inSync.stream().map(this::answers).toList().forEach(CompletableFuture::join);
   }
 
-  /** Whether a producer that the partition remembers has used transactions, or it will not say. */
-  CompletableFuture<Boolean> mayHaveTransactions(TopicPartition partition) {
-    return of(admin.describeProducers(List.of(partition)).partitionResult(partition))
-        .thenApply(state ->
-            state.activeProducers().stream()
-                .anyMatch(each ->
-                    each.coordinatorEpoch().isPresent()
-                        || each.currentTransactionStartOffset().isPresent()))
-        .exceptionallyCompose(failure ->
-            failure.getCause() instanceof RetriableException
-                ? CompletableFuture.failedFuture(failure)
-                : CompletableFuture.completedFuture(true));
+  /** Whether a partition still has every record from one offset until another. */
+  CompletableFuture<Boolean> hasAll(Topic topic, TopicPartition partition, long from, long until) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Node leader = topic.leaders.get(partition.partition());
+          if (leader == null) {
+            throw new LeaderNotAvailableException(partition + " has no leader");
+          }
+          return audit.hasAll(leader, topic.id, partition, from, until);
+        },
+        Thread::startVirtualThread);
   }
 
   /** The note on a group's offset in a partition, or an empty one. */
@@ -251,12 +248,8 @@ final class Brokers implements AutoCloseable {
     try {
       Config config =
           of(admin.describeConfigs(List.of(resource)).all()).join().values().iterator().next();
-      ConfigEntry cleanup = config.get(TopicConfig.CLEANUP_POLICY_CONFIG);
       ConfigEntry least = config.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
       return new Policy(
-          cleanup == null
-              || cleanup.value() == null
-              || cleanup.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT),
           least == null || least.value() == null ? 1 : Integer.parseInt(least.value()));
     } catch (CompletionException e) {
       if (!(e.getCause() instanceof AuthorizationException)) {
@@ -265,8 +258,7 @@ final class Brokers implements AutoCloseable {
       lacksRight.warn(
           "without DescribeConfigs on "
               + topic
-              + ", rules wait whenever one of its replicas is out of sync, and offsets that are"
-              + " missing from a backlog are a gap");
+              + ", rules wait whenever one of its replicas is out of sync");
       return Policy.UNKNOWN;
     }
   }
@@ -364,5 +356,6 @@ final class Brokers implements AutoCloseable {
   public void close() {
     admin.close(Duration.ZERO);
     describer.close(Duration.ZERO);
+    audit.close();
   }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -83,6 +84,14 @@ public final class Consumers {
       }
     });
     return kept;
+  }
+
+  /** For a client that reads as the consumers do. */
+  ConsumerConfig config() {
+    Map<String, Object> settings = new HashMap<>(all);
+    settings.put("key.deserializer", ByteArrayDeserializer.class);
+    settings.put("value.deserializer", ByteArrayDeserializer.class);
+    return new ConsumerConfig(settings);
   }
 
   KafkaConsumer<byte[], byte[]> inGroup(String groupId) {

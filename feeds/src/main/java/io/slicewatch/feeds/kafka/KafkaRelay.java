@@ -53,9 +53,10 @@ public final class KafkaRelay {
       Partition.Place fetched,
       CompletableFuture<Brokers.End> end,
       CompletableFuture<Brokers.Topic> topic,
+      CompletableFuture<Boolean> hasAllRecords,
       @Nullable CompletableFuture<Brokers.Policy> policy) {
     boolean isAnswered() {
-      return end.isDone() && topic.isDone() && (policy == null || policy.isDone());
+      return end.isDone() && topic.isDone() && hasAllRecords.isDone() && (policy == null || policy.isDone());
     }
   }
 
@@ -264,6 +265,9 @@ public final class KafkaRelay {
           return;
         }
         Brokers.Copies copies = look.topic.join().copiesOf(id);
+        if (!look.hasAllRecords.join()) {
+          partition.lose();
+        }
         if (look.policy != null) {
           partition.follow(look.policy.join());
         }
@@ -334,9 +338,11 @@ public final class KafkaRelay {
               opened(id).needsPolicy()
                   ? policies.computeIfAbsent(id.topic(), this::policyOf)
                   : null;
-          if (policy != null && opened(id).hasUncheckedHoles()) {
-            policy = policy.thenCombine(brokers.mayHaveTransactions(id), Brokers.Policy::withHoles);
-          }
+          Partition.Holes holes = opened(id).uncheckedHoles();
+          CompletableFuture<Boolean> hasAllRecords =
+              holes == null
+                  ? CompletableFuture.completedFuture(true)
+                  : topic.thenCompose(found -> brokers.hasAll(found, id, holes.from(), holes.until()));
           entryOf(id).look =
               new Look(
                   askedNs,
@@ -345,6 +351,7 @@ public final class KafkaRelay {
                   opened(id).fetchedUntil(),
                   checked,
                   topic,
+                  hasAllRecords,
                   policy);
         });
   }

@@ -51,6 +51,12 @@ final class Partition {
    */
   record Reading(RecordReader reader, PartitionIds ids, int producers, Standstill standstill) {}
 
+  /**
+   * Some offsets from one until another were missing from a backlog. They were of transactions, or
+   * of records that were compacted away unread.
+   */
+  record Holes(long from, long until) {}
+
   private record Fetched(Place place, RelayBatch.Entry entry, boolean isSnapshot) {}
 
   /** A batch that the cluster has not answered yet, with the position that it will answer. */
@@ -103,11 +109,7 @@ final class Partition {
   /** When the last look that was answered had been asked for. */
   private long lookedNs;
 
-  /**
-   * Some offsets before this were missing from a backlog. They were transactions' markers, or
-   * records that were compacted away unread.
-   */
-  private long holesUntil;
+  private Holes holes = new Holes(0, 0);
 
   private Brokers.Policy policy;
 
@@ -213,7 +215,8 @@ final class Partition {
 
   private void passTo(Place next, int records, long nowNs) {
     if (next.offset - fetchedUntil.offset > records && progress.isBehind(nowNs)) {
-      holesUntil = next.offset;
+      Holes earlier = uncheckedHoles();
+      holes = new Holes(earlier == null ? fetchedUntil.offset : earlier.from, next.offset - records);
     }
     fetchedUntil = next;
   }
@@ -276,22 +279,22 @@ final class Partition {
   }
 
   /**
-   * Whether the next look must read the topic's settings again. An operator may have turned
-   * compaction on, or changed the number of replicas that producers need.
+   * Whether the next look must read the topic's settings again. An operator may have
+   * changed the number of replicas that producers need.
    */
   boolean needsPolicy() {
-    return hasUncheckedHoles() || lacksReplicas;
+    return lacksReplicas;
   }
 
-  boolean hasUncheckedHoles() {
-    return holesUntil > checkedUntil.offset;
+  /** The next look must find whether these held records, and if so {@linkplain #lose lose} those. */
+  @Nullable Holes uncheckedHoles() {
+    return holes.until > checkedUntil.offset
+        ? new Holes(Math.max(holes.from, checkedUntil.offset), holes.until)
+        : null;
   }
 
   /** Takes the settings that a look has read, before that look itself. */
   void follow(Brokers.Policy newer) {
-    if (hasUncheckedHoles() && (policy.mayBeCompacted() || newer.mayBeCompacted())) {
-      lose();
-    }
     policy = newer;
     isPolicyFresh = true;
   }

@@ -292,7 +292,7 @@ final class StartOffsets {
               kept.bookmark(),
               RelayBatch.ANY_TIME,
               null);
-      recall(id, kept.position(), ids, policy, relay, catchingUp);
+      recall(id, kept.position(), ids, topic, relay, catchingUp);
     }
     Partition partition =
         new Partition(
@@ -327,7 +327,7 @@ final class StartOffsets {
       TopicPartition id,
       long position,
       PartitionIds ids,
-      Brokers.Policy policy,
+      Brokers.Topic topic,
       Relay relay,
       RelayBatch.Header catchingUp) {
     long from = ids.beginRecall(brokers.noteOf(groupId(), id), position);
@@ -335,6 +335,8 @@ final class StartOffsets {
       ids.missRecords();
     }
     AtomicLong next = new AtomicLong(from);
+    AtomicLong wholeUntil = new AtomicLong(from);
+    AtomicLong damagedUntil = new AtomicLong(from);
     Runnable moved = () -> relay.send(new RelayBatch(catchingUp, List.of()), _ -> "");
     try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
       RecentIds.recall(
@@ -343,8 +345,16 @@ final class StartOffsets {
           from,
           position,
           record -> {
-            if (next.getAndSet(record.offset() + 1) < record.offset() && policy.mayBeCompacted()) {
-              ids.missRecords();
+            long hole = next.getAndSet(record.offset() + 1);
+            if (hole < record.offset() && record.offset() > wholeUntil.get()) {
+              // One question covers all that the consumer has fetched.
+              long fetched = consumer.position(id);
+              if (hole >= damagedUntil.get() && brokers.hasAll(topic, id, hole, fetched).join()) {
+                wholeUntil.set(fetched);
+              } else {
+                damagedUntil.set(fetched);
+                ids.missRecords();
+              }
             }
             if (record.value() != null) {
               reader.readOrWait(record, ids);

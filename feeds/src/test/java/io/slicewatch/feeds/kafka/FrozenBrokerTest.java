@@ -50,8 +50,8 @@ class FrozenBrokerTest {
       try (var _ = awaitCall(brokers, frozen)) {
         brokers.connectTo(new Brokers.Copies(2, List.of(LIVE), List.of(FROZEN, LIVE)));
 
-        // The answer has no settings, so the topic may be compacted.
-        assertThat(brokers.policy("pay")).isEqualTo(new Brokers.Policy(true, 1));
+        // The answer has no settings, so one replica is enough.
+        assertThat(brokers.policy("pay")).isEqualTo(new Brokers.Policy(1));
       }
     }
   }

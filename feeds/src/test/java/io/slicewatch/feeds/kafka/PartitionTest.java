@@ -15,6 +15,7 @@ import io.slicewatch.traces.relay.RelayedLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -40,7 +41,7 @@ class PartitionTest implements Nodes {
   private int partitions = 1;
 
   /** What the brokers say of the topic. */
-  private Brokers.Policy policy = new Brokers.Policy(false, 2);
+  private final Brokers.Policy policy = new Brokers.Policy(2);
 
   @Test
   void precisionIsWhatWasStatedWhateverTheTimesLookLike() throws InterruptedException {
@@ -154,13 +155,19 @@ class PartitionTest implements Nodes {
   void aGapEndsByTheClustersClockAlsoJustAfterASuspension() throws InterruptedException {
     suspendedNs = 12_000_000_000L;
 
-    assertThat(lossesAfterHoles(partition(true)))
+    Partition partition = open(false);
+    fetch(partition, 5, 10);
+    partition.lose();
+    look(partition);
+    advanceUntil(partition, () -> partition.position() == 5);
+
+    assertThat(taken.stream().flatMap(batch -> batch.header().losses().stream()))
         .containsExactly(new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, NOW_NS + suspendedNs));
   }
 
   @Test
   void aBatchThatIsTooLargeIsHalvedAndALoneRecordBecomesABadOne() throws InterruptedException {
-    Partition partition = partition(false);
+    Partition partition = open(false);
     fetch(partition, 4, 600, 600, 2000, 600);
     look(partition);
     advanceUntil(partition, () -> partition.position() == 4);
@@ -175,7 +182,7 @@ class PartitionTest implements Nodes {
 
   @Test
   void recordsWaitUntilALookHasFoundTheirTopicUnchanged() throws InterruptedException {
-    Partition partition = partition(false);
+    Partition partition = open(false);
     fetch(partition, 1, 10);
     advanceUntil(partition, partition::isWatched);
     assertThat(partition.position()).isZero();
@@ -187,31 +194,19 @@ class PartitionTest implements Nodes {
   }
 
   @Test
-  void holesInTheBacklogOfACompactedTopicAreAGap() throws InterruptedException {
-    for (boolean isCompacted : new boolean[] {false, true}) {
-      Partition partition = partition(isCompacted);
-      fetch(partition, 5, 10);
-      look(partition);
-      advanceUntil(partition, () -> partition.position() == 5);
+  void holesInABacklogAreAskedAboutUntilALookHasCoveredThem() {
+    Partition partition = open(false);
+    fetch(partition, 5, 10);
+    assertThat(partition.uncheckedHoles()).isEqualTo(new Partition.Holes(1, 5));
 
-      assertThat(taken.stream().anyMatch(batch -> !batch.header().losses().isEmpty()))
-          .isEqualTo(isCompacted);
-    }
-  }
+    Partition.Place asked = partition.fetchedUntil();
+    fetch(partition, 7);
+    assertThat(partition.uncheckedHoles()).isEqualTo(new Partition.Holes(1, 7));
+    partition.looked(new Brokers.End(9, true, 7), ALONE, asked, NOW_NS, NOW_NS);
+    assertThat(partition.uncheckedHoles()).isEqualTo(new Partition.Holes(5, 7));
 
-  @Test
-  void soAreThoseOfATopicWhoseSettingsCannotBeRead() throws InterruptedException {
-    policy = Brokers.Policy.UNKNOWN;
-
-    assertThat(lossesAfterHoles(open(false))).hasSize(1);
-  }
-
-  @Test
-  void andOfOneWhoseCompactionWasTurnedOnSinceItWasOpened() throws InterruptedException {
-    Partition partition = partition(false);
-    policy = new Brokers.Policy(true, 2);
-
-    assertThat(lossesAfterHoles(partition)).hasSize(1);
+    look(partition);
+    assertThat(partition.uncheckedHoles()).isNull();
   }
 
   @Test
@@ -261,20 +256,11 @@ class PartitionTest implements Nodes {
                 new Brokers.End(0, true, 7), twoOfThree, partition.fetchedUntil(), NOW_NS, NOW_NS);
     look.run();
     assertThat(partition.needsPolicy()).isTrue();
-    partition.follow(new Brokers.Policy(false, 3));
+    partition.follow(new Brokers.Policy(3));
     look.run();
     advanceUntil(partition, partition::isWatched);
 
     assertThat(taken.getLast().header().promiseNs()).isZero();
-  }
-
-  @Test
-  void holesThatNoTransactionExplainsAreAGapWhateverTheSettingsSayNow()
-      throws InterruptedException {
-    Partition partition = open(false);
-    policy = policy.withHoles(false);
-
-    assertThat(lossesAfterHoles(partition)).hasSize(1);
   }
 
   @Test
@@ -337,18 +323,6 @@ class PartitionTest implements Nodes {
         .containsExactly(false, false, false, true, true, true, false, false);
   }
 
-  private List<RelayBatch.Loss> lossesAfterHoles(Partition partition) throws InterruptedException {
-    fetch(partition, 5, 10);
-    look(partition);
-    advanceUntil(partition, () -> partition.position() == 5);
-    return taken.stream().flatMap(batch -> batch.header().losses().stream()).toList();
-  }
-
-  private Partition partition(boolean isCompacted) {
-    policy = new Brokers.Policy(isCompacted, 2);
-    return open(false);
-  }
-
   private Partition open(boolean followsRecords) {
     return open(followsRecords, 0);
   }
@@ -364,7 +338,7 @@ class PartitionTest implements Nodes {
 
   Partition open(boolean followsRecords, int producers, RecordReader reader) {
     Brokers.Topic topic =
-        new Brokers.Topic("pay", Uuid.ONE_UUID, Collections.nCopies(partitions, ALONE));
+        new Brokers.Topic("pay", Uuid.ONE_UUID, Collections.nCopies(partitions, ALONE), Map.of());
     RelayedLog log =
         new RelayedLog(
             "pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null, null, followsRecords, null);

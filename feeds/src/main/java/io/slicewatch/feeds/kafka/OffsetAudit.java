@@ -1,0 +1,155 @@
+package io.slicewatch.feeds.kafka;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.KafkaClient;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.NetworkException;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * Tells what became of offsets for which a consumer got no record. It sees the same hole for a
+ * transaction's marker, an aborted record and one that was compacted away. The batches as the
+ * broker stores them differ, but Kafka's public client does not show those, so this uses the
+ * classes beneath it.
+ */
+final class OffsetAudit implements AutoCloseable {
+  private static final int FETCH_BYTES = 1 << 20;
+  private static final int PATIENCE_MS = 5000;
+
+  /** For a broker that gives its topics no IDs. */
+  private static final short LAST_VERSION_WITH_NAMES = 12;
+
+  private final ConsumerConfig config;
+
+  /** One for each broker, so that a frozen one holds up no other's partitions. */
+  private final Map<Integer, Link> links = new ConcurrentHashMap<>();
+
+  OffsetAudit(ConsumerConfig config) {
+    this.config = config;
+  }
+
+  /**
+   * Whether a partition still has every record from one offset until another. It blocks.
+   *
+   * @throws org.apache.kafka.common.KafkaException if its leader does not say
+   */
+  boolean hasAll(Node leader, Uuid topic, TopicPartition partition, long from, long until) {
+    Link link = links.computeIfAbsent(leader.id(), _ -> new Link());
+    for (long next = from; next < until; ) {
+      long asked = next;
+      for (RecordBatch batch : link.batchesFrom(leader, topic, partition, asked)) {
+        if (next < until && batch.nextOffset() > next) {
+          if (batch.baseOffset() > next || !isWhole(batch)) {
+            return false;
+          }
+          next = batch.nextOffset();
+        }
+      }
+      if (next == asked) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Compaction leaves a batch its offsets. A marker that it has emptied never was an event. */
+  private static boolean isWhole(RecordBatch batch) {
+    Integer count = batch.countOrNull();
+    return batch.isControlBatch()
+        || (count != null && count == batch.nextOffset() - batch.baseOffset());
+  }
+
+  private final class Link {
+    private final Metrics metrics = new Metrics();
+    private final KafkaClient client =
+        ClientUtils.createNetworkClient(
+            config,
+            config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG),
+            config.getString(ConsumerConfig.CLIENT_ID_CONFIG),
+            metrics,
+            "audit",
+            new LogContext(),
+            new ApiVersions(),
+            Time.SYSTEM,
+            1,
+            PATIENCE_MS,
+            null,
+            new ManualMetadataUpdater(),
+            new DefaultHostResolver(),
+            null,
+            null);
+
+    /** There are none if the offset is no longer stored. */
+    synchronized Iterable<? extends RecordBatch> batchesFrom(
+        Node leader, Uuid topic, TopicPartition partition, long offset) {
+      FetchRequest.Builder request =
+          FetchRequest.Builder.forConsumer(
+              topic.equals(Uuid.ZERO_UUID) ? LAST_VERSION_WITH_NAMES : ApiKeys.FETCH.latestVersion(),
+              0,
+              0,
+              Map.of(
+                  partition,
+                  new FetchRequest.PartitionData(topic, offset, -1, FETCH_BYTES, Optional.empty())));
+      FetchResponse answer = ask(leader, request);
+      answer.error().maybeThrow();
+      FetchResponseData.PartitionData part =
+          answer.data().responses().getFirst().partitions().getFirst();
+      try {
+        Errors.forCode(part.errorCode()).maybeThrow();
+        return FetchResponse.recordsOrFail(part).batches();
+      } catch (OffsetOutOfRangeException deleted) {
+        return List.of();
+      }
+    }
+
+    private FetchResponse ask(Node leader, FetchRequest.Builder request) {
+      try {
+        if (!NetworkClientUtils.awaitReady(client, leader, Time.SYSTEM, PATIENCE_MS)) {
+          throw new IOException("no connection");
+        }
+        var sent =
+            client.newClientRequest(leader.idString(), request, Time.SYSTEM.milliseconds(), true);
+        return (FetchResponse)
+            NetworkClientUtils.sendAndReceive(client, sent, Time.SYSTEM).responseBody();
+      } catch (IOException away) {
+        client.close(leader.idString());
+        throw new NetworkException("broker " + leader.id() + " does not answer", away);
+      }
+    }
+
+    void close() {
+      client.initiateClose();
+      synchronized (this) {
+        Utils.closeQuietly(client, "the audit's client");
+        metrics.close();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    links.values().forEach(Link::close);
+  }
+}
