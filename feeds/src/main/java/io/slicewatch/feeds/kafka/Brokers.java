@@ -57,8 +57,13 @@ final class Brokers implements AutoCloseable {
   record Topic(String name, Uuid id, List<Copies> copies, Map<Integer, Node> leaders) {
     static Topic of(TopicDescription found) {
       return new Topic(
-          found.name(), found.topicId(), found.partitions().stream().map(Copies::of).toList(),
- found.partitions().stream().filter(each -> each.leader() != null && !each.leader().isEmpty()).collect(Collectors.toMap(TopicPartitionInfo::partition, TopicPartitionInfo::leader)));
+          found.name(),
+          found.topicId(),
+          found.partitions().stream().map(Copies::of).toList(),
+          found.partitions().stream()
+              .filter(each -> each.leader() != null && !each.leader().isEmpty())
+              .collect(
+                  Collectors.toMap(TopicPartitionInfo::partition, TopicPartitionInfo::leader)));
     }
 
     int partitions() {

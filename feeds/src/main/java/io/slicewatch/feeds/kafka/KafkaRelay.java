@@ -56,7 +56,10 @@ public final class KafkaRelay {
       CompletableFuture<Boolean> hasAllRecords,
       @Nullable CompletableFuture<Brokers.Policy> policy) {
     boolean isAnswered() {
-      return end.isDone() && topic.isDone() && hasAllRecords.isDone() && (policy == null || policy.isDone());
+      return end.isDone()
+          && topic.isDone()
+          && hasAllRecords.isDone()
+          && (policy == null || policy.isDone());
     }
   }
 
@@ -342,7 +345,8 @@ public final class KafkaRelay {
           CompletableFuture<Boolean> hasAllRecords =
               holes == null
                   ? CompletableFuture.completedFuture(true)
-                  : topic.thenCompose(found -> brokers.hasAll(found, id, holes.from(), holes.until()));
+                  : topic.thenCompose(
+                      found -> brokers.hasAll(found, id, holes.from(), holes.until()));
           entryOf(id).look =
               new Look(
                   askedNs,

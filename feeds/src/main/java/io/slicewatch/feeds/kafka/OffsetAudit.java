@@ -106,12 +106,15 @@ final class OffsetAudit implements AutoCloseable {
         Node leader, Uuid topic, TopicPartition partition, long offset) {
       FetchRequest.Builder request =
           FetchRequest.Builder.forConsumer(
-              topic.equals(Uuid.ZERO_UUID) ? LAST_VERSION_WITH_NAMES : ApiKeys.FETCH.latestVersion(),
+              topic.equals(Uuid.ZERO_UUID)
+                  ? LAST_VERSION_WITH_NAMES
+                  : ApiKeys.FETCH.latestVersion(),
               0,
               0,
               Map.of(
                   partition,
-                  new FetchRequest.PartitionData(topic, offset, -1, FETCH_BYTES, Optional.empty())));
+                  new FetchRequest.PartitionData(
+                      topic, offset, -1, FETCH_BYTES, Optional.empty())));
       FetchResponse answer = ask(leader, request);
       answer.error().maybeThrow();
       FetchResponseData.PartitionData part =

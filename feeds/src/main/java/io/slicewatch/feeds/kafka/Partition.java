@@ -216,7 +216,8 @@ final class Partition {
   private void passTo(Place next, int records, long nowNs) {
     if (next.offset - fetchedUntil.offset > records && progress.isBehind(nowNs)) {
       Holes earlier = uncheckedHoles();
-      holes = new Holes(earlier == null ? fetchedUntil.offset : earlier.from, next.offset - records);
+      holes =
+          new Holes(earlier == null ? fetchedUntil.offset : earlier.from, next.offset - records);
     }
     fetchedUntil = next;
   }
@@ -279,14 +280,16 @@ final class Partition {
   }
 
   /**
-   * Whether the next look must read the topic's settings again. An operator may have
-   * changed the number of replicas that producers need.
+   * Whether the next look must read the topic's settings again. An operator may have changed the
+   * number of replicas that producers need.
    */
   boolean needsPolicy() {
     return lacksReplicas;
   }
 
-  /** The next look must find whether these held records, and if so {@linkplain #lose lose} those. */
+  /**
+   * The next look must find whether these held records, and if so {@linkplain #lose lose} those.
+   */
   @Nullable Holes uncheckedHoles() {
     return holes.until > checkedUntil.offset
         ? new Holes(Math.max(holes.from, checkedUntil.offset), holes.until)
