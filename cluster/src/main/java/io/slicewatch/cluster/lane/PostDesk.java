@@ -220,7 +220,9 @@ public final class PostDesk implements Actor {
     static LaneMessage orPlain(Return answer, ClusterMap map, long nowNs) {
       Post.Taken taken = answer.taken;
       boolean isEarly = taken != null && taken.repeated() > 0 && taken.tag().timeNs() > nowNs;
-      return isEarly && map.level() >= Release.FOURTH_LEVEL ? new EarlyRepeat(answer, nowNs) : answer;
+      return isEarly && map.level() >= Release.FOURTH_LEVEL
+          ? new EarlyRepeat(answer, nowNs)
+          : answer;
     }
   }
 
