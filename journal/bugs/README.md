@@ -94,7 +94,7 @@ read only by its author.
 | [V6](V6-stored-times-lose-their-bounds.md) | fixed | a stored time lost its error bound |
 | [V7](V7-refused-posts-without-gaps.md) | fixed | a refused post left no gap, or one in the wrong place |
 | [V8](V8-slow-posts.md) | fixed | a post without a time was blamed for slow answers, a slow link or the post before it |
-| [V9](V9-kafka-promises-too-much.md) | partly fixed | Kafka partitions promised too much |
+| [V9](V9-kafka-promises-too-much.md) | fixed | Kafka partitions promised too much |
 | [V10](V10-sources-not-waited-for.md) | fixed | new sources and drops that nobody waited for |
 | [V11](V11-withdrawals-that-never-came.md) | fixed | a false violation was never withdrawn |
 | [V12](V12-lost-suspension.md) | fixed | cluster time lost a suspension |
@@ -752,6 +752,7 @@ read only by its author.
 | [N8503](N8503-a-lapse-voids-the-watch-for-slews.md) | fixed | sources that died in an outage became `clock` gaps, if their adopter once stood still |
 | [N8504](N8504-a-lost-lock-in-another-namespace.md) | fixed | a live Java process in another container was adopted once it had read its own lock |
 | [N8505](N8505-a-cold-nodes-first-post-is-late.md) | partly fixed | a type's first post on a cold node was partly late |
+| [N8506](N8506-a-prompt-repeat-is-taken-for-an-overtaken-post.md) | fixed | a repeat of a post with a tag from the future made a `delayed` gap, with no fault |
 | [N7501](N7501-node-behind-on-rules-refuses.md) | fixed | a node that was behind on the rules refused a right post, with no gap |
 | [N7502](N7502-drain-blinds-posted-types.md) | fixed | a planned drain was a gap of 17 s for posted types |
 | [N7503](N7503-stuttering-node-stops-posted-rules.md) | fixed | one node that kept stalling stopped every rule on a posted type |
