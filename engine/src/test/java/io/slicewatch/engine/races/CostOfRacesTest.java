@@ -196,7 +196,12 @@ final class CostOfRacesTest {
   @ValueSource(strings = {"ask", "ask or probe"})
   void aSlidingCountIsJudgedByItsMarginAlone(String counted) {
     for (int i = 0; i < 1200; i++) {
-      emit(i / 2, "shop" + i % 3, counted.equals("ask") || i % 2 == 0 ? "ask" : "probe", "quick", "");
+      emit(
+          i / 2,
+          "shop" + i % 3,
+          counted.equals("ask") || i % 2 == 0 ? "ask" : "probe",
+          "quick",
+          "");
     }
     AtomicLong steps = new AtomicLong();
     RacingShards run =
@@ -205,9 +210,17 @@ final class CostOfRacesTest {
                 event ask(k: key) event probe(k: key)
                 rule brief per k { expect %s at most 200 times in any 2ms }
                 rule long_ per k { expect %s at most 200 times in any 1s }
-                """.formatted(counted, counted),
+                """
+                    .formatted(counted, counted),
                 5000)
-            .inTurns(1 << 20, engine -> steps.set(engine.stats().stream().filter(each -> each.rule() == 0).mapToLong(each -> each.steps()).sum()))
+            .inTurns(
+                1 << 20,
+                engine ->
+                    steps.set(
+                        engine.stats().stream()
+                            .filter(each -> each.rule() == 0)
+                            .mapToLong(each -> each.steps())
+                            .sum()))
             .whole();
 
     assertThat(run.verdicts).hasSize(1000).allMatch(Verdict::isViolation);

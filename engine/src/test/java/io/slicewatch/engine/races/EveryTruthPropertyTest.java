@@ -1,13 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.Set;
-
-import io.slicewatch.rules.program.Program;
-
-import io.slicewatch.rules.program.AppliedRules;
-
-import io.slicewatch.rules.RuleSet;
-
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
@@ -20,14 +12,18 @@ import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.RuleText;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -54,7 +50,8 @@ final class EveryTruthPropertyTest {
 
   /** Their races are never replayed. */
   static Stream<RacedTrace> slidingCounts() {
-    return RandomCase.seeds(60).mapToObj(seed -> new RacedTrace(seed, 50, start -> slidingCount(start, 2)));
+    return RandomCase.seeds(60)
+        .mapToObj(seed -> new RacedTrace(seed, 50, start -> slidingCount(start, 2)));
   }
 
   private static String slidingCount(RandomCase start, int least) {
@@ -260,12 +257,20 @@ final class EveryTruthPropertyTest {
   @MethodSource("slidingCounts")
   void norOnWhereAStretchEndsAroundAnEdit(RacedTrace trace) {
     RandomCase given = trace.given;
-    AppliedRules edit = new AppliedRules(RuleSet.compile(slidingCount(given, 4)), trace.stamped.get(25).timeNs(), Set.of("x", "y"));
+    AppliedRules edit =
+        new AppliedRules(
+            RuleSet.compile(slidingCount(given, 4)),
+            trace.stamped.get(25).timeNs(),
+            Set.of("x", "y"));
     Program program = Program.of(List.of(AppliedRules.always(given.rules), edit), 0);
     long endNs = trace.endNs + RacedTrace.RUN_ON_NS;
 
-    assertThat(trace.verdicts(new RacingShards(program, trace.stamped, endNs, 2).shaken(given.random, 3 * given.tickNs)))
-        .containsExactlyInAnyOrderElementsOf(trace.verdicts(new RacingShards(program, trace.stamped, endNs, 1000).whole()));
+    assertThat(
+            trace.verdicts(
+                new RacingShards(program, trace.stamped, endNs, 2)
+                    .shaken(given.random, 3 * given.tickNs)))
+        .containsExactlyInAnyOrderElementsOf(
+            trace.verdicts(new RacingShards(program, trace.stamped, endNs, 1000).whole()));
   }
 
   @ParameterizedTest

@@ -1,11 +1,5 @@
 package io.slicewatch.simulator.shard;
 
-import java.util.regex.Pattern;
-
-import javax.management.ObjectName;
-
-import javax.management.JMException;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,7 +19,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -58,7 +55,8 @@ class EditsAndMemoryTest {
 
     assertThat(grownBytes / (NODES * RULES * EDITS))
         .as("bytes for each version")
-        .isPositive().isLessThan(12 << 10);
+        .isPositive()
+        .isLessThan(12 << 10);
     shop.emit("pay", Map.of("id", "twice"));
     rig.run(3);
     assertThat(rig.violated("once", "id")).containsExactly("twice");
@@ -136,16 +134,27 @@ class EditsAndMemoryTest {
     assertThat(programs.stream().filter(program -> program.get() != null).count())
         .as("programs on the heap")
         .isLessThanOrEqualTo(2);
-    return liveBytes() - rig.cluster.hosts().stream().mapToLong(host -> host.disk().heapBytes()).sum();
+    return liveBytes()
+        - rig.cluster.hosts().stream().mapToLong(host -> host.disk().heapBytes()).sum();
   }
 
-  /** The heap in use would include the dead space that a collection leaves in regions which are nearly full. */
+  /**
+   * The heap in use would include the dead space that a collection leaves in regions which are
+   * nearly full.
+   */
   private static long liveBytes() throws JMException {
     Object histogram =
         ManagementFactory.getPlatformMBeanServer()
-            .invoke(new ObjectName("com.sun.management:type=DiagnosticCommand"), "gcClassHistogram", new Object[] {null}, new String[] {String[].class.getName()});
-    return Pattern.compile("(?m)^ *\\d+: +\\d+ +(\\d+) +(?!.*jdk.internal.vm.Filler)").matcher(histogram.toString()).results()
-        .mapToLong(row -> Long.parseLong(row.group(1))).sum();
+            .invoke(
+                new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                "gcClassHistogram",
+                new Object[] {null},
+                new String[] {String[].class.getName()});
+    return Pattern.compile("(?m)^ *\\d+: +\\d+ +(\\d+) +(?!.*jdk.internal.vm.Filler)")
+        .matcher(histogram.toString())
+        .results()
+        .mapToLong(row -> Long.parseLong(row.group(1)))
+        .sum();
   }
 
   private Message apply(String body, boolean fresh) {
