@@ -21,7 +21,7 @@ Seeds from 16000000000 to 16999999999 add a ballast to the four tenants. [The si
 | Charge a turn's time to the whole actor | It was tried for the earlier seeds. The copy misses its heartbeats. So only the next turn of work is put off |
 | Small disks that leave the usual 256 MiB for events | Filling those takes over 200 MiB of lanes on each node, all in the test's heap |
 
-So the small disks are not the whole of N7300. They leave 72 to 80 MiB, and the check is that the survivors free their lanes' room with no help.
+So the small disks are not the whole of N7300. They leave 72 to 80 MiB, and the check is that the survivors trim their lanes with no help.
 
 ## What they catch
 
@@ -33,13 +33,15 @@ So the small disks are not the whole of N7300. They leave 72 to 80 MiB, and the 
 | Copies of lanes leave room | "the survivors' disks still hold" 43 MB each, in the first run |
 | A rule is behind only against the others | "a backlog suspended" the ballast's rule |
 
-Their first 16 runs also found two new bugs: [N8406](bugs/N8406-a-spill-keeps-the-room-of-checkpoints.md) and [N8407](bugs/N8407-a-burst-crowds-the-rules-of-other-types.md).
+Their first 16 runs also found three new bugs: [N8406](bugs/N8406-a-spill-keeps-the-room-of-checkpoints.md), [N8407](bugs/N8407-a-burst-crowds-the-rules-of-other-types.md) and [N8408](bugs/N8408-a-replacement-cannot-fetch-its-tiles.md).
 
 ## Wrong guesses
 
 - That bursts would help with all three. A burst is larger than a lane's window, so the inbox never held more than 12 s, and no rule was blamed. A third of the seeds now have none.
 - That a burst is no fault. It is more than a small node's lane may hold unsynced, so posts were turned away, which is a lawful `delayed` gap.
-- That 32 MiB of memory would do. The ballast then went into tiles, which no new copy could fetch onto the small disks.
+- That a new copy which could not fetch its tiles was the scenario's fault. Nodes were given 64 MiB in place of 32 to keep out of tiles. It came again, and was N8408.
+- That trimming alone makes enough maps. The dead claim was caught by only one seed in 25, so the operator now changes a setting every 3 s or so.
+- That freed disks can be told by their size. A log's last file may keep a burst, so the check is now that each lane is trimmed past its end of 15 s before the kill. 5 s was too little: a copy keeps what may race with its next event.
 
 ## Cost
 

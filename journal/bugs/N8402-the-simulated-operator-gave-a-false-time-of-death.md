@@ -9,6 +9,7 @@ State: fixed
 **Cause.** The host had been suspended for 5.6 s, and an outage then kept it from learning the time. The simulated operator read the time of death from that source's own clock, and so said that it was dead by 21.9 s.
 The cluster took that word, as it must: a source that died at 21.9 s would have left the same log. A real operator has the time from outside the dead host.
 
-**Fix.** The operator adds the time for which the host has been suspended. The oracle is unchanged.
+**Fix.** The operator counts back from the cluster's time to the true moment of death. The oracle is unchanged.
+A first fix added all of the host's suspensions to its reading. A second reader saw that this could be needlessly late, and so test less.
 
 **Test.** That seed failed before.

@@ -12,4 +12,4 @@ Other files had filled these disks. By calculation, four spills of one node can 
 
 **Fix.** A spill's file takes at most a 64th of what is free. With over 1 GiB free nothing has changed.
 
-**Test.** `DiskSpillTest` failed before. Three of the four seeds then passed. In the fourth a new copy could not fetch its tiles, which need 512 MiB free. That is by [the budget](../one-budget-for-a-disk.md).
+**Test.** `DiskSpillTest` failed before. Three of the four seeds then passed. The fourth was [N8408](N8408-a-replacement-cannot-fetch-its-tiles.md).

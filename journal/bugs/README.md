@@ -813,6 +813,9 @@ read only by its author.
 | [N8403](N8403-a-sum-that-nothing-reads-freezes-a-key.md) | fixed | a window's sum that nothing read put its key in doubt for good |
 | [N8404](N8404-a-search-for-violations-reads-every-rules.md) | fixed | a search for violations to withdraw read those of every rule |
 | [N8405](N8405-rounding-over-a-range-was-anything.md) | fixed | a rounded quotient of a range could be anything |
+| [N8406](N8406-a-spill-keeps-the-room-of-checkpoints.md) | fixed | on a nearly full disk, a spill's dead pages kept checkpoints out for good |
+| [N8407](N8407-a-burst-crowds-the-rules-of-other-types.md) | fixed | a burst of one type gave the rules of other types a `crowded` gap |
+| [N8408](N8408-a-replacement-cannot-fetch-its-tiles.md) | fixed | with under 512 MiB free, a lost copy was never replaced, and no lane was trimmed |
 | [N8251](N8251-a-damaged-head-gives-up-a-restored-lane.md) | fixed | after a restore, one damaged head gave up a whole lane |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
 | [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |

@@ -1,6 +1,9 @@
 package io.slicewatch.simulator.faults;
 
 import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.node.NodeAgent;
+import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
@@ -17,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 
 /** Faults of applications. Those that may lose an event fall only on the lossy tenant. */
 final class SourceFaults {
@@ -36,8 +40,11 @@ final class SourceFaults {
   private final List<Tenant> tenants;
   private final Tenant lossy;
 
-  /** By name, a time of the cluster's by which a source's host had last died. */
-  private final Map<String, Long> deathsNs = new TreeMap<>();
+  /** When a source's host died, by the source's own clock and truly. */
+  private record Death(long readingNs, long trueNs) {}
+
+  /** The last of each name. */
+  private final Map<String, Death> deaths = new TreeMap<>();
 
   private boolean givesTimesOfDeath;
   private boolean overflowed;
@@ -144,15 +151,25 @@ final class SourceFaults {
   /** Retires the sources whose hosts have died. A lane leaves alone those that it still hears. */
   void retireDead() {
     if (givesTimesOfDeath) {
-      deathsNs.forEach(
-          (name, deathNs) -> retire(new LaneMessage.Retire(Set.of(name), null, Set.of(), deathNs)));
-    } else if (!deathsNs.isEmpty()) {
-      retire(new LaneMessage.Retire(new TreeSet<>(deathsNs.keySet()), null));
+      deaths.forEach((name, death) ->
+          retire(node -> new LaneMessage.Retire(Set.of(name), null, Set.of(), dateOn(node, death))));
+    } else if (!deaths.isEmpty()) {
+      retire(_ -> new LaneMessage.Retire(new TreeSet<>(deaths.keySet()), null));
     }
   }
 
-  private void retire(Message request) {
-    cluster.map().lanes().forEach(lane -> operator.ask(lane.primary(), request, _ -> {}));
+  private void retire(IntFunction<Message> requestForNode) {
+    for (LogChain lane : cluster.map().lanes()) {
+      operator.ask(lane.primary(), requestForNode.apply(lane.primary().node()), _ -> {});
+    }
+  }
+
+  /** A host that was suspended may have died before it learned how far behind its clock was. */
+  private long dateOn(int node, Death death) {
+    long agoNs = cluster.world().trueTimeNs() - death.trueNs;
+    return cluster.world().host(node).actor(Address.agent(node)) instanceof NodeAgent agent
+        ? Math.max(death.readingNs, agent.services().clock().nowNs() - agoNs)
+        : death.readingNs;
   }
 
   void giveTimesOfDeath() {
@@ -160,9 +177,11 @@ final class SourceFaults {
   }
 
   private void noteDeath(Application application) {
-    // A host that was suspended may have died before it learned how far behind its clock was.
-    long deathNs = application.clusterTimeNs() + application.host().sleptNs();
-    deathsNs.merge(application.name(), deathNs, Math::max);
+    Death death = new Death(application.clusterTimeNs(), cluster.world().trueTimeNs());
+    deaths.merge(
+        application.name(),
+        death,
+        (earlier, last) -> new Death(Math.max(earlier.readingNs, last.readingNs), last.trueNs));
   }
 
   private void cutOff(String what, Client client) {

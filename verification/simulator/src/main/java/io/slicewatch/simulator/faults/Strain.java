@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.log.LogActor;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.node.NodeAgent;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.verdicts.Retention;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -72,7 +75,7 @@ public final class Strain implements Backlog {
   /** Checkpoints leave this much of a disk free. */
   private static final long RESERVE_BYTES = 64 << 20;
 
-  private static final long TRIMMED_BYTES = 16 << 20;
+  private static final long MOST_ROOM_BYTES = 16 << 20;
   private static final Duration TRIMMED_WITHIN = Duration.ofMinutes(3);
 
   private final SimulatedCluster cluster;
@@ -200,9 +203,17 @@ public final class Strain implements Backlog {
 
   /**
    * Leaves room for little but checkpoints, until the survivors have checked their backlog and
-   * freed what it took. On a disk that the backlog itself had filled, nothing else would end that.
+   * trimmed it. On a disk that the backlog itself had filled, nothing else would end that.
    */
   private void loseANodeOnSmallDisks() {
+    Map<Integer, Long> ends = new TreeMap<>();
+    for (LogChain lane : cluster.map().lanes()) {
+      if (world.host(lane.primary().node()).actor(lane.primary()) instanceof LogActor log) {
+        ends.put(lane.id(), log.status().committedEnd());
+      }
+    }
+    // A copy keeps the entries of its last few seconds, so the lanes go well past those first.
+    world.runFor(Duration.ofSeconds(15));
     Host lost = Collections.max(cluster.hosts(), comparingLong(host -> host.disk().usedBytes()));
     List<FakeDisk> disks =
         cluster.hosts().stream().filter(host -> !host.equals(lost)).map(Host::disk).toList();
@@ -210,17 +221,18 @@ public final class Strain implements Backlog {
     Runnable calm = limits.begin(Duration.ZERO);
     tenants.forEach(Tenant::noteFaultOfCluster);
     areDisksSmall = true;
-    long freeBytes = RESERVE_BYTES + random.nextLong(TRIMMED_BYTES / 2, TRIMMED_BYTES);
+    long freeBytes = RESERVE_BYTES + random.nextLong(MOST_ROOM_BYTES / 2, MOST_ROOM_BYTES);
     disks.forEach(disk -> disk.setCapacity(disk.usedBytes() + freeBytes));
     lost.kill();
     world.runFor(Duration.ofSeconds(20));
     world.costs().setPriceOfTurn(EASED_TURN_NS);
-    BooleanSupplier areFreed = () -> disks.stream().allMatch(d -> d.usedBytes() < TRIMMED_BYTES);
-    for (long left = TRIMMED_WITHIN.toSeconds(); left > 0 && !areFreed.getAsBoolean(); left--) {
+    BooleanSupplier areTrimmed =
+        () -> ends.keySet().stream().allMatch(id -> cluster.map().log(id).trimOffset() >= ends.get(id));
+    for (long left = TRIMMED_WITHIN.toSeconds(); left > 0 && !areTrimmed.getAsBoolean(); left--) {
       world.runFor(Duration.ofSeconds(1));
     }
     Invariant.BEING_BEHIND_COSTS_ONLY_TIME.require(
-        areFreed.getAsBoolean(),
+        areTrimmed.getAsBoolean(),
         () -> "the survivors' disks still hold " + disks.stream().map(FakeDisk::usedBytes).toList());
     history.accept("the disks are large again, and node %d is back".formatted(lost.id()));
     disks.forEach(disk -> disk.setCapacity(NodeFaults.USUAL_CAPACITY_BYTES));

@@ -161,13 +161,8 @@ public final class Host {
     return (suspendedAtNs == AWAKE ? world.elapsedNs() : suspendedAtNs) - sleptNs;
   }
 
-  /** For how long it has been suspended, in all. */
-  public long sleptNs() {
-    return world.elapsedNs() - awakeNs();
-  }
-
   private void restartClock() {
-    sleptNs = sleptNs();
+    sleptNs = world.elapsedNs() - awakeNs();
     suspendedAtNs = AWAKE;
   }
 

@@ -36,9 +36,9 @@ class PlantedBugsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "LEAVES_A_DEAD_CLAIM_AT_A_NEW_MAP, 16000000001, is stalled",
-    "COPIES_LANES_UNTIL_THE_DISK_IS_FULL, 16000000003, disks still hold",
-    "BLAMES_A_RULE_FOR_THE_BACKLOG, 16000000000, suspended .ballast_bucket",
+    "LEAVES_A_DEAD_CLAIM_AT_A_NEW_MAP, 16000000007, is stalled",
+    "COPIES_LANES_UNTIL_THE_DISK_IS_FULL, 16000000004, disks still hold",
+    "BLAMES_A_RULE_FOR_THE_BACKLOG, 16000000002, suspended .ballast_bucket",
   })
   void soDoesAStrainedOne(PlantedBug bug, long firstSeed, String symptom) throws Exception {
     String breach = " broke " + Invariant.BEING_BEHIND_COSTS_ONLY_TIME + ".*" + symptom;
