@@ -8,9 +8,12 @@ State: fixed
 
 **Cause.** The agent read the zeros as blanks, and moved its offset past them.
 
-**Fix.** `WrittenPart` ends a file where its last zeros start, for listing, reading and the first start alike. It looks on from there at each listing, since filling in changes neither length nor time.
+**Fix.** `WrittenPart` ends a file where its last zeros start, for listing, reading and the first start alike. It searches at each listing, since filling in changes neither length nor time.
 The end is found before the bytes are read, so a read cannot see a hole that the writer is about to fill. Zeros that data follows are still blanks.
 
-**Test.** `UnendedLinesTest.aLogThatIsExtendedWithZerosAndFilledInIsRead`.
+**What failed.** The first fix looked on only from the last end. A model then killed a real Log4j, which goes on at the file's old length, 32 MiB further: five false violations of five again.
+Remembering earlier lengths would miss one that an absent agent never saw. So the search goes back from the last part that is no hole, which `SEEK_DATA` gives, and remembers nothing.
 
-**Cost.** One byte is read when a file's length changes, and the zeros once if it has any. A mapped file costs 16 KiB at each listing.
+**Test.** `UnendedLinesTest.aLogThatIsExtendedWithZerosAndFilledInIsRead` and `alsoIfItsWriterCrashesAndGoesOnBeyondTheZeros`.
+
+**Cost.** One byte is read when a file's length changes. A mapped file costs a few calls at each listing, or a reading of all its last zeros if they are no hole, or its file system shows none.

@@ -39,7 +39,10 @@ public final class PinnedFile implements Closeable {
   private static final int O_NOFOLLOW =
       System.getProperty("os.arch").matches("(aarch64|arm|ppc).*") ? 0100000 : 0400000;
   private static final int ENOENT = 2;
+  private static final int ENXIO = 6;
   private static final int EAGAIN = 11;
+  private static final int SEEK_DATA = 3;
+  private static final int SEEK_HOLE = 4;
   private static final int F_SETSIG = 10;
   private static final int F_SETLEASE = 1024;
   private static final int F_RDLCK = 0;
@@ -65,6 +68,11 @@ public final class PinnedFile implements Closeable {
   private static final MethodHandle READ_LINK_AT =
       function(
           "readlinkat", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, ADDRESS, JAVA_LONG));
+  private static final MethodHandle SEEK =
+      function(
+          "lseek",
+          FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT),
+          Linker.Option.captureCallState("errno"));
   private static final MethodHandle CLOSE =
       function("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
@@ -140,6 +148,29 @@ public final class PinnedFile implements Closeable {
     }
   }
 
+  /**
+   * A place beyond which the file has only a hole, which reads as zeros. It is the file's end or
+   * more, if the file system does not say.
+   */
+  public long endOfData() throws IOException {
+    int opened = open(path(), O_NONBLOCK);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment state = arena.allocate(STATE);
+      for (long end = 0; ; ) {
+        long data = callForLong(SEEK, state, opened, end, SEEK_DATA);
+        if (data < 0) {
+          return state.get(JAVA_INT, ERRNO_AT) == ENXIO ? end : Long.MAX_VALUE;
+        }
+        end = callForLong(SEEK, state, opened, data, SEEK_HOLE);
+        if (end <= data) {
+          return Long.MAX_VALUE;
+        }
+      }
+    } finally {
+      call(CLOSE, opened);
+    }
+  }
+
   @Override
   public void close() throws IOException {
     call(CLOSE, descriptor);
@@ -153,8 +184,12 @@ public final class PinnedFile implements Closeable {
   }
 
   private static int call(MethodHandle function, Object... arguments) throws IOException {
+    return (int) callForLong(function, arguments);
+  }
+
+  private static long callForLong(MethodHandle function, Object... arguments) throws IOException {
     try {
-      return ((Number) function.invokeWithArguments(arguments)).intValue();
+      return ((Number) function.invokeWithArguments(arguments)).longValue();
     } catch (Throwable failure) {
       throw new IOException(failure);
     }

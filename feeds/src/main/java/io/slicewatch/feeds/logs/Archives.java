@@ -76,7 +76,7 @@ final class Archives {
   }
 
   /**
-   * Finds what an archive was made of, and tells whether there is such a file. That has its name or
+   * Finds what an archive was made of, and tells whether there is such a file. That is no younger, and has its name or
    * its time, or else has just gone while it was in use, or has the name that Logback gives it
    * meanwhile.
    */
@@ -86,6 +86,7 @@ final class Archives {
     Optional<LogFile> source =
         sources.stream()
             .filter(file -> !file.is(Trait.ARCHIVED) && file.families.contains(family))
+            .filter(file -> !file.id.isYoungerThan(archive.id()))
             .filter(file -> {
               WatchedFile watched = file.watched;
               return isExact
@@ -96,7 +97,8 @@ final class Archives {
                   : !file.is(Trait.FINISHED)
                       && (watched == null || watched.isDeleted || file.place.endsWith(".tmp"));
             })
-            .findFirst();
+            // A name may have been that of several in turn.
+            .reduce((one, other) -> other.id.isYoungerThan(one.id) ? other : one);
     source.ifPresent(file -> file.set(Trait.ARCHIVED, true));
     return source.isPresent();
   }

@@ -277,6 +277,12 @@ final class WatchedFile implements AutoCloseable {
     return written.endIn(open().size());
   }
 
+  /** See {@link PinnedFile#endOfData}. */
+  long endOfData() throws IOException {
+    open();
+    return Objects.requireNonNull(pin).endOfData();
+  }
+
   /** Reads up to so many bytes, and gives their number. */
   int read(long from, byte[] buffer, int length) throws IOException {
     ByteBuffer into = ByteBuffer.wrap(buffer, 0, length);

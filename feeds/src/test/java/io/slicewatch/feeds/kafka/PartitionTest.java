@@ -12,6 +12,8 @@ import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,7 +24,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -207,6 +212,25 @@ class PartitionTest implements Nodes {
 
     look(partition);
     assertThat(partition.uncheckedHoles()).isNull();
+  }
+
+  @Test
+  void whileTheBrokerDoesNotSayWhatTheyWereNothingPassesThem() throws Exception {
+    Partition partition = open(false);
+    fetch(partition, 5, 10);
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        OffsetAudit audit = new OffsetAudit(new Consumers(Map.of("bootstrap.servers", "127.0.0.1:" + silent.getLocalPort())).config())) {
+      Node leader = new Node(0, silent.getInetAddress().getHostAddress(), silent.getLocalPort());
+
+      // A look that fails is not given to the partition.
+      assertThatThrownBy(() -> audit.hasAll(leader, Uuid.ONE_UUID, new TopicPartition("pay", 0), 1, 5))
+          .isInstanceOf(RetriableException.class);
+    }
+    advanceUntil(partition, () -> taken.size() > 1);
+
+    assertThat(taken)
+        .allMatch(batch -> batch.header().next() == 0 && batch.header().promiseNs() == 0);
+    assertThat(partition.uncheckedHoles()).isNotNull();
   }
 
   @Test

@@ -104,9 +104,11 @@ class LogFaultsPropertyTest {
       }
       rig.pass(Duration.ofSeconds(faults == Faults.WATCHED ? 0 : 3));
       rig.run();
-      // A deleted log's hidden writer is waited for until it writes again.
-      for (String log : logs) {
-        write(log);
+      // A hidden writer whose log has vanished unwatched is waited for while the new one is empty.
+      for (String log : faults == Faults.ALL && !rig.seesWriters ? logs : List.<String>of()) {
+        if (rig.logs.resolve(log).toFile().length() == 0) {
+          write(log);
+        }
       }
       rig.run();
       assertThat(rig.promisedNs).as("%s", story).isEqualTo(rig.nowNs - TailRig.DELAY.toNanos());

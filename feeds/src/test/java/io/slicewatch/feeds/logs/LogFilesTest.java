@@ -166,6 +166,19 @@ class LogFilesTest {
     assertThat(rig.gaps).isEmpty();
   }
 
+  @Test
+  void aLaterLogOfTheSameNameDoesNotAccountForAnArchive() throws IOException {
+    rig.run();
+    rig.close();
+    long writtenNs = rig.nowNs;
+    rig.write("a.log", rig.event(1));
+    rig.shell("gzip a.log");
+    rig.write("a.log", rig.event(2));
+    rig.run();
+
+    assertThat(rig.gaps).singleElement().matches(gap -> gap.has(writtenNs));
+  }
+
   /** A listing misses a file that is renamed while it runs. */
   @Test
   void anArchiveThatOneListingMissesIsNotNewToTheNext() throws IOException {

@@ -1,11 +1,18 @@
 package io.slicewatch.feeds.logs;
 
+import static java.nio.channels.FileChannel.MapMode.READ_WRITE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.traces.relay.RelayBatch;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -66,6 +73,27 @@ class UnendedLinesTest {
     assertThat(rig.keys()).containsExactly("1", "2", "3");
     assertThat(rig.gaps).isEmpty();
     assertThat(heldNs()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoIfItsWriterCrashesAndGoesOnBeyondTheZeros(boolean restarts) throws IOException {
+    try (FileChannel log = FileChannel.open(rig.logs.resolve("0.log"), CREATE, READ, WRITE);
+        Arena arena = Arena.ofConfined()) {
+      for (int key = 1; key <= 3; key++) {
+        ByteBuffer region = log.map(READ_WRITE, log.size(), 4 << 20, arena).asByteBuffer();
+        rig.run();
+        if (restarts) {
+          rig.close();
+          rig.run();
+        }
+        region.put(rig.event(key).getBytes(UTF_8));
+        rig.run();
+      }
+    }
+
+    assertThat(rig.keys()).containsExactly("1", "2", "3");
+    assertThat(rig.arrivals).allMatch(each -> each.timeNs() > each.promisedNs());
   }
 
   @Test

@@ -386,14 +386,14 @@ final class Courier implements Runnable {
       TroubleWatch.Look look = troubles.get();
       unsent = look.reports() ? look : unsent;
       try {
-        if (unsent == null) {
-          receiver.othersTellTroubles(look.troubles());
-        } else {
+        if (unsent != null) {
           sendAsManyAsFit(unsent, receiver);
           unsent = null;
           failuresInARow = 0;
           problem = null;
           save();
+        } else if (look.isWhole()) {
+          receiver.othersTellTroubles(look.troubles());
         }
         Thread.sleep(SURVEY_EVERY);
       } catch (PostFailure failure) {

@@ -22,7 +22,7 @@ final class TroubleWatch {
    * The present troubles.
    *
    * @param reports false if another node leads the controller, and this has no more to say
-   * @param isWhole false if this node has no leader, and so cannot tell that a trouble has ended
+   * @param isWhole false if this node has no leader, or has only just seen one, and so cannot tell that a trouble has ended
    */
   record Look(List<Trouble> troubles, boolean reports, boolean isWhole) {}
 
@@ -82,9 +82,10 @@ final class TroubleWatch {
     }
     ledSinceNanos = ledSinceNanos == null ? nowNanos : ledSinceNanos;
     // Until then its list lacks what it could not see, and would tell a webhook that all is well.
-    boolean reports = standsIn && nowNanos - ledSinceNanos >= PATIENCE.toNanos();
+    boolean isWhole = nowNanos - ledSinceNanos >= PATIENCE.toNanos();
+    boolean reports = isWhole && (standsIn || leader == node);
     standsIn &= nowNanos - ledSinceNanos < HANDING_BACK.toNanos();
-    return new Look(present, reports || leader == node, true);
+    return new Look(present, reports, isWhole);
   }
 
   private Look lastLook() {

@@ -317,7 +317,9 @@ class PagerDutyTest {
     List<Trouble> troubles = List.of(Trouble.of("a source is silent", "slicewatch status"));
     pager.send(troubles);
     pager.send(troubles);
-    assertThat(actions()).containsOnlyOnce("trigger");
+    // The one resolve is for an alert that a node with no leader may have left.
+    assertThat(actions()).containsExactly("trigger", "resolve");
+    assertThat(open).containsOnlyKeys("c-trouble-" + troubles.getFirst().id());
 
     pager = takeOver();
     pager.othersTellTroubles(troubles);

@@ -6,6 +6,7 @@ import io.slicewatch.server.api.Trouble;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +52,17 @@ class TroubleWatchTest {
         .containsOnly(List.of(SILENT), List.of(worse))
         .endsWith(List.of(worse));
     assertThat(reportsInAMinute(1)).containsOnly(List.of());
+  }
+
+  @Test
+  void norWhenALeaderHasJustBegunToWatch() {
+    TroubleWatch fresh = new TroubleWatch(1);
+
+    assertThat(LongStream.of(0, 5, 10, 15).map(second -> Duration.ofSeconds(second).toNanos()))
+        .map(timeNs -> fresh.look(1, List.of(SILENT), timeNs))
+        .filteredOn(TroubleWatch.Look::reports)
+        .map(TroubleWatch.Look::troubles)
+        .containsOnly(List.of(SILENT));
   }
 
   @Test
