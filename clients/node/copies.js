@@ -13,6 +13,7 @@ const NAME = /^copy(-\d+){3}$/;
 const LINE = /^(-?\d+) (-?\d+) (.*)$/s;
 const SEGMENT_BYTES = 128 << 10;
 const STATE_WORDS = 10;
+const WATCH_WORDS = 3;
 const DROPS_AT = 56;
 const LACKS_EVENTS_AT = 72;
 
@@ -23,6 +24,8 @@ function pack(words) {
   words.forEach((word, i) => bytes.writeBigInt64BE(BigInt(word), 8 * i));
   return bytes;
 }
+
+const unpack = (bytes, length) => Array.from({ length }, (_, i) => bytes.readBigInt64BE(8 * i));
 
 /** It has the thread's ID, since a worker can end before its process. */
 function ownId() {
@@ -89,6 +92,12 @@ function saveProgress(folder, { reading, promiseNs, toldNs, isWatched }, positio
     const begun = segments(folder).filter((first) => first <= position);
     begun.slice(0, -1).forEach((first) => fs.unlinkSync(path.join(folder, `${first}.log`)));
   });
+}
+
+/** For the sending thread. Without this, whoever finishes the copy must assume the fastest slew. */
+function noteWatch(folder, words) {
+  const flag = fs.constants.O_WRONLY | fs.constants.O_CREAT;
+  attempt(() => fs.writeFileSync(path.join(folder, 'watch'), pack(words), { flag, mode: 0o600 }));
 }
 
 /** The emitting thread's side of a copy. */
@@ -163,11 +172,13 @@ class LeftCopy {
     if (state.length !== 8 * STATE_WORDS || state.readBigInt64BE(LACKS_EVENTS_AT)) {
       throw new Damaged('it lacks events');
     }
-    const words = Array.from({ length: STATE_WORDS }, (_, i) => state.readBigInt64BE(8 * i));
+    const words = unpack(state, STATE_WORDS);
     const [atNs, lowNs, highNs, promiseNs, toldNs, isWatched, suspendedNs, firstDropNs, lastDropNs] = words;
     Object.assign(this, { folder, incarnation, source, types, promiseNs, isWatched, suspendedNs });
     this.reading = atNs ? { atNs, lowNs, highNs } : undefined;
     this.drops = { firstDropNs, lastDropNs, toldNs };
+    const watch = attempt(() => unpack(fs.readFileSync(path.join(folder, 'watch')), WATCH_WORDS));
+    this.watch = watch?.[0] === atNs ? watch : undefined;
   }
 
   /** Gives the events that it has from a position on, after the position of the first. */
@@ -222,4 +233,4 @@ async function finishLeftOnes(parent, finish) {
   return isDone;
 }
 
-module.exports = { OwnCopy, finishLeftOnes, removeCopy, saveProgress };
+module.exports = { OwnCopy, finishLeftOnes, noteWatch, removeCopy, saveProgress };

@@ -6,7 +6,7 @@ const os = require('node:os');
 const { setTimeout: sleep } = require('node:timers/promises');
 const { receiveMessageOnPort, workerData } = require('node:worker_threads');
 const { Caller, DRIFT, least, span } = require('./cluster');
-const { finishLeftOnes, removeCopy, saveProgress } = require('./copies');
+const { finishLeftOnes, noteWatch, removeCopy, saveProgress } = require('./copies');
 const { FIRST_ANSWER_WAIT_MS, WORDS, sizeOf, suspendedNs } = require('./shared');
 const { latest } = require('./tags');
 const { OthersNotes } = require('./unheard');
@@ -128,6 +128,7 @@ class Relay {
     const closes = isClosed && !next && !lingers && !mayBeRepeat;
     if (copyFolder) {
       saveProgress(copyFolder, { reading: oldest, promiseNs: this.promiseNs, toldNs, isWatched }, this.position);
+      this.savedReading = oldest;
     }
     await this.deliver({ records, losses }, errorNs, closes);
     this.notes?.removeThoseOf(this.log.incarnation);
@@ -153,6 +154,10 @@ class Relay {
     const question = { log: other.log, from: -1, next: -1, errorNs: 0, promiseNs: 0, mostImpliedNs: 0 };
     const known = (await this.caller.relay(encode({ ...question, losses: [], closes: false }, []))).position;
     const [position, unsent] = left.read(known);
+    if (left.watch) {
+      const lastNs = unsent.map(({ momentNs }) => momentNs).reduce((a, b) => latest(a, b), left.drops.lastDropNs);
+      reading.slewedNs = this.caller.slews.before(left.watch, lastNs);
+    }
     Object.assign(other, { position, reading, promiseNs });
     unsent.reverse();
     other.spool.receive = () => unsent.pop();
@@ -316,6 +321,9 @@ class Relay {
         if (failure.status === final) {
           return null;
         }
+      }
+      if (this.savedReading) {
+        noteWatch(this.spool.copyFolder, this.caller.slews.since(this.savedReading));
       }
       if (this.caller.failures % this.caller.nodes.length === 0) {
         await sleep(RETRY_PAUSE_MS);

@@ -35,7 +35,7 @@ class Reading(NamedTuple):
     moment_ns: int
     low_ns: int
     high_ns: int
-    # The total of Slews by then. A dead emitter's reading has none, since nothing watched after it.
+    # The total of Slews by then, if it is known.
     slewed_ns: int | None = None
 
     def width_ns(self) -> int:
@@ -53,6 +53,14 @@ class Reading(NamedTuple):
         if self.slewed_ns is not None and later.slewed_ns is not None:
             slew_ns = min(slew_ns, abs(later.slewed_ns - self.slewed_ns))
         return moment_ns + min(lows) - slew_ns, moment_ns + max(highs) + slew_ns
+
+
+class Watch(NamedTuple):
+    """How much slew an emitter has seen since a reading."""
+
+    reading_moment_ns: int
+    slewed_ns: int
+    until_ns: int
 
 
 class Slews:
@@ -79,6 +87,16 @@ class Slews:
             total_ns += max(0, abs(new_lead_ns - lead_ns) - allowed_ns) if looked_ns else 0
             self._last = (start_ns, new_lead_ns, total_ns)
         return total_ns
+
+    def since(self, reading: Reading) -> Watch:
+        self.look(time.monotonic_ns())
+        looked_ns, _, total_ns = self._last
+        return Watch(reading.moment_ns, total_ns - (reading.slewed_ns or 0), looked_ns)
+
+    def before(self, watch: Watch, moment_ns: int) -> int:
+        """Gives the total at a dead emitter's reading, had this seen all slew until a moment."""
+        unwatched_ns = max(0, moment_ns - watch.until_ns)
+        return self.look(time.monotonic_ns()) - watch.slewed_ns - unwatched_ns // _FASTEST_SLEW
 
 
 class Unanswered(Exception):

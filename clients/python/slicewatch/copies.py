@@ -18,12 +18,14 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from .cluster import Watch
 from .spool import File
 from .unheard import container, has_ended
 
 _NAME = re.compile(r"copy-(\d+)-(\d+)-(\d+)")
 _SEGMENT_BYTES = 128 << 10
 _STATE = struct.Struct(">10q")
+_WATCH = struct.Struct(">3q")
 _DROPS_AT = 56
 _LACKS_EVENTS_AT = 72
 
@@ -77,7 +79,7 @@ def _segments(folder: Path) -> list[int]:
 
 
 class OwnCopy:
-    """`save` and `remove` are for the sending thread, and the rest for the one that emits."""
+    """`save`, `note` and `remove` are for the sending thread, and the rest for the emitting one."""
 
     def __init__(
         self, parent: Path, incarnation: int, source: str, types: list[str], suspended_ns: int
@@ -140,6 +142,12 @@ class OwnCopy:
             for first in [each for each in _segments(self._folder) if each <= position][:-1]:
                 (self._folder / f"{first}.log").unlink()
 
+    def note(self, watch: Watch) -> None:
+        """Without this, whoever finishes the copy must assume the fastest slew."""
+        with contextlib.suppress(OSError):
+            with contextlib.closing(self._open("watch")) as file:
+                os.write(file.descriptor, _WATCH.pack(*watch))
+
     def remove(self) -> None:
         _remove(self._folder)
 
@@ -159,6 +167,10 @@ class LeftCopy:
         self.suspended_ns: int = words[6]
         self.drops: tuple[int, int] = (words[7], words[8])
         self._folder = folder
+        self.watch: Watch | None = None
+        with contextlib.suppress(OSError, struct.error):
+            watch = Watch(*_WATCH.unpack((folder / "watch").read_bytes()))
+            self.watch = watch if watch.reading_moment_ns == words[0] else None
 
     def read(self, position: int) -> tuple[int, list[tuple[int, int, bytes]]]:
         """Gives the events that it has from a position on, after the position of the first."""

@@ -210,6 +210,8 @@ class _Relay:
         self._reading: Reading | None = None
         self._answered_ns = 0
         self._earlier: Reading | None = None
+        # The one that its copy has.
+        self._saved: Reading | None = None
         # When the cluster last told the time. After a stall, how narrow a reading is worth
         # waiting for, and until when.
         self._heard_ns = time.monotonic_ns()
@@ -262,6 +264,7 @@ class _Relay:
         if copy and oldest:
             progress = copies.Progress(*oldest[:3], self._promise_ns, told_ns, self.is_watched)
             copy.save(progress, self._position)
+            self._saved = oldest
         self._deliver(records, error_ns, losses, closes)
         if self._spool.notes:
             self._spool.notes.remove_those_of(self._spool.incarnation)
@@ -296,6 +299,10 @@ class _Relay:
             self._spool.drops, self._spool.suspended_ns = left.drops, left.suspended_ns
             self._spool.is_closed = self._is_left = True
             self._reading = Reading(*saved[:3]) if saved.reading_moment_ns else None
+            if self._reading and left.watch:
+                last_ns = max([left.drops[1], *(event[0] for event in events)])
+                slewed_ns = self._spool.cluster.slews.before(left.watch, last_ns)
+                self._reading = self._reading._replace(slewed_ns=slewed_ns)
             self._promise_ns, self.told_ns = saved.promise_ns, saved.told_ns
             self.run(0)
 
@@ -456,6 +463,8 @@ class _Relay:
                 self.problem = f"is waiting for the cluster: {failure}"
                 if failure.status == final or time.monotonic() > self._deadline_s:
                     raise
+            if self._spool.copy and self._saved:
+                self._spool.copy.note(self._spool.cluster.slews.since(self._saved))
             failures += 1
             if failures % len(self._spool.cluster.nodes) == 0:
                 time.sleep(_RETRY_PAUSE_S)

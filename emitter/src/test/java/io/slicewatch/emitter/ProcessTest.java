@@ -333,7 +333,6 @@ class ProcessTest {
     assertThat(node.lane.hasTurnedOneAwayTwice).isFalse();
   }
 
-  /** A process that has lived for long enough has also left a folder with the cluster's time. */
   private void awaitEndOf(int source) throws InterruptedException {
     while (node.lane.sources().size() <= source || node.lane.sources().get(source).ending == null) {
       Thread.sleep(10);
@@ -345,6 +344,7 @@ class ProcessTest {
     return Files.move(folder, spools.resolve(unseen));
   }
 
+  /** A process that has lived for long enough has also left a folder with the cluster's time. */
   private Path folderWithASpool() throws IOException {
     try (Stream<Path> folders = Files.list(spools)) {
       return folders.filter(each -> Files.exists(each.resolve("0.spool"))).findAny().orElseThrow();
