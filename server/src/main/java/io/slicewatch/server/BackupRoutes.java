@@ -143,7 +143,7 @@ final class BackupRoutes {
 
   /** It can be repeated, should it fail halfway. */
   private Answer restore(Contents backup) {
-    Settings settings = settingsOf(backup);
+    Settings settings = settingsOf(backup, cluster.map().level());
     Map<String, String> files = new TreeMap<>(Call.required(backup.ruleFiles(), "rule_files"));
     files.forEach((name, text) -> Call.required(text, name));
     Map<String, String> suspended = Objects.requireNonNullElse(backup.suspended(), Map.of());
@@ -195,7 +195,7 @@ final class BackupRoutes {
                 OperatorReply.Done.class));
   }
 
-  private static Settings settingsOf(Contents backup) {
+  static Settings settingsOf(Contents backup, int level) {
     if (backup.slicewatchBackup() != FORMAT) {
       throw HttpFailure.badRequest(
           backup.slicewatchBackup() > FORMAT
@@ -205,6 +205,9 @@ final class BackupRoutes {
     String id = Call.required(backup.cluster(), "cluster");
     Map<String, String> values = Call.required(backup.values(), "values");
     values.forEach((key, value) -> Call.required(value, key));
+    if (backup.suspended() != null) {
+      backup.suspended().forEach((rule, why) -> Call.required(why, "why " + rule + " is suspended"));
+    }
     if (!id.matches("[0-9a-f]{16}")
         || backup.sourceWaitNs() <= 0
         || backup.verdictRetentionNs() <= 0) {
@@ -228,10 +231,10 @@ final class BackupRoutes {
               "the backup's " + key + " must be a whole number, and not '" + values.get(key) + "'");
         }
       }
-      Destination.requireWhole(settings);
+      Destination.requireWhole(settings, level);
       Mute.allIn(settings)
           .forEach(mute -> {
-            Call.required(Call.required(mute, "a mute").rule(), "a mute's rule");
+            Call.required(mute.rule(), "a mute's rule");
             Call.required(mute.key(), "a mute's key");
           });
       return Destination.withCursorsReset(settings)

@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.server.http.Call;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.server.http.Answer;
@@ -34,7 +35,7 @@ public record Mute(
         .values()
         .forEach((name, value) -> {
           if (name.startsWith(PREFIX)) {
-            mutes.put(name, Answer.JSON.readValue(value, Mute.class));
+            mutes.put(name, Call.required(Answer.JSON.readValue(value, Mute.class), name));
           }
         });
     return mutes;

@@ -1,5 +1,7 @@
 package io.slicewatch.server.api;
 
+import java.util.function.Function;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.shard.ShardStatus;
@@ -68,6 +70,7 @@ record RuleView(
     Predicate<String> hasNoSource = TypesInUse.hasNoSource(survey, rules);
     Map<String, String> suspended =
         survey.map().changes().isEmpty() ? Map.of() : survey.map().inForce().suspended();
+    Function<String, @Nullable Long> lagsMs = lagsMs(survey);
     return rules.ruleSet().rules().stream()
         .map(rule ->
             of(
@@ -77,8 +80,34 @@ record RuleView(
                     && !suspended.containsKey(rule.name()),
                 suspended.get(rule.name()),
                 hasNoSource,
+                suspended.containsKey(rule.name()) && !byName.containsKey(rule.name())
+                    ? null
+                    : lagsMs.apply(rule.name()),
                 survey.nowNs()))
         .toList();
+  }
+
+  /**
+   * Gives a rule's lag by its name. A leading copy that is too busy to tell of its rules still says
+   * how far the furthest of them is. Its twin's rules then say nothing of alerts.
+   */
+  static Function<String, @Nullable Long> lagsMs(Survey survey) {
+    LeadingCopies leading = survey.leadingCopies();
+    Map<String, Long> cutsNs = new HashMap<>();
+    for (ShardStatus shard : survey.oneCopyOfEachRange()) {
+      if (!leading.trails(requireNonNull(survey.map().shard(shard.copy())))) {
+        shard.rules().forEach(rule -> cutsNs.merge(rule.rule(), rule.cutNs(), Math::min));
+      }
+    }
+    long busyNs =
+        survey
+            .slowestCopy()
+            .map(copy -> survey.busyShardsJudgedNs().get(copy.id()))
+            .orElse(Long.MAX_VALUE);
+    return name -> {
+      long cutNs = Math.min(busyNs, cutsNs.getOrDefault(name, Long.MAX_VALUE));
+      return cutNs == Long.MAX_VALUE ? null : AnswerText.lagMs(survey.nowNs(), cutNs);
+    };
   }
 
   /** Whether it is known to have no instance, and no match since its shards started. */
@@ -124,6 +153,7 @@ record RuleView(
       boolean partial,
       @Nullable String suspended,
       Predicate<String> hasNoSource,
+      @Nullable Long lagMs,
       long nowNs) {
     Map<String, Long> byState = new LinkedHashMap<>();
     Map<String, Long> byAge = new LinkedHashMap<>();
@@ -141,8 +171,7 @@ record RuleView(
         byState,
         byAge,
         StatusReport.sum(parts, ShardStatus.RuleStatus::rememberedKeys),
-        AnswerText.lagMs(
-            nowNs, parts.stream().mapToLong(ShardStatus.RuleStatus::cutNs).min().orElse(0)),
+        lagMs,
         Math.round(parts.stream().mapToDouble(ShardStatus.RuleStatus::stepsPerSecond).sum()),
         parts.stream()
             .min(Comparator.comparingLong(ShardStatus.RuleStatus::cutNs))

@@ -1,5 +1,6 @@
 package io.slicewatch.server.delivery;
 
+import io.slicewatch.cluster.map.Release;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.engine.Verdict;
@@ -62,6 +63,13 @@ public record Destination(
     @JsonProperty("pagerduty")
     PAGERDUTY;
 
+    void requireLevel(int level) {
+      if ((this == SLACK || this == PAGERDUTY) && level < Release.FOURTH_LEVEL) {
+        throw HttpFailure.badRequest(
+            "a destination for Slack or PagerDuty " + Release.NEEDS_FOURTH_LEVEL);
+      }
+    }
+
     boolean needsSecret() {
       return this == WEBHOOK || this == PAGERDUTY;
     }
@@ -122,7 +130,7 @@ public record Destination(
   }
 
   /** Refuses settings that have a destination to which no node could deliver. */
-  public static void requireWhole(Settings settings) {
+  public static void requireWhole(Settings settings, int level) {
     settings
         .values()
         .forEach((key, value) -> {
@@ -135,6 +143,7 @@ public record Destination(
                 || (one.kind.needsSecret() && one.secret == null)) {
               throw HttpFailure.badRequest(key + " is damaged");
             }
+            one.kind.requireLevel(level);
             one.urls.forEach(url -> DestinationRoutes.parse(String.valueOf(url)));
           }
         });

@@ -128,10 +128,7 @@ public final class DestinationRoutes {
         !urls.isEmpty() && urls.size() <= (kind == Destination.Kind.ALERTMANAGER ? MAX_URLS : 1),
         "a destination has one URL, and an Alertmanager up to " + MAX_URLS);
     boolean isPager = kind == Destination.Kind.PAGERDUTY;
-    require(
-        !(isPager || kind == Destination.Kind.SLACK)
-            || cluster.map().level() >= Release.FOURTH_LEVEL,
-        "a destination for Slack or PagerDuty " + Release.NEEDS_FOURTH_LEVEL);
+    kind.requireLevel(cluster.map().level());
     require(
         !isPager || (add.secret() != null && add.secret().matches("[A-Za-z0-9]{32}")),
         "PagerDuty needs the integration key of an Events API v2 integration, which has 32 letters and digits");

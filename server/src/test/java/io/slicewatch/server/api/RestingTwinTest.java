@@ -1,5 +1,7 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.cluster.services.Programs;
+import io.slicewatch.cluster.services.NodeServices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
@@ -19,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** A twin that rests is not taken for one that is level. */
 class RestingTwinTest {
   private static final long SECOND_NS = 1_000_000_000;
-  private static final long NOW_NS = 1_800_000_000 * SECOND_NS;
+  private static final long NOW_NS = ReportedLagsTest.NOW_NS;
   private static final ShardCopy FIRST = new ShardCopy(1, 0, 0, -1, false, true, false, false);
   private static final ShardCopy SECOND = new ShardCopy(2, 1, 0, -1, false, true, false, false);
 
@@ -52,6 +54,21 @@ class RestingTwinTest {
     assertThat(leading.trailNs(FIRST)).isZero();
   }
 
+  @Test
+  void aRuleIsNoFurtherThanARangeWhoseCopiesAreTooBusyToTellOfIt() {
+    Survey survey = survey(Map.of(), Map.of(FIRST.id(), NOW_NS - 100 * SECOND_NS));
+
+    assertThat(RuleView.lagsMs(survey).apply("r1")).isEqualTo(100_000);
+  }
+
+  @Test
+  void norIsItAsLateAsInTheTwinOfABusyLeader() {
+    Survey survey =
+        survey(Map.of(FIRST.id(), status(FIRST, 100)), Map.of(SECOND.id(), NOW_NS - SECOND_NS));
+
+    assertThat(RuleView.lagsMs(survey).apply("r100")).isEqualTo(1000);
+  }
+
   private static ShardStatus status(ShardCopy copy, long... secondsBehindByRule) {
     List<ShardStatus.RuleStatus> rules =
         LongStream.of(secondsBehindByRule)
@@ -79,6 +96,12 @@ class RestingTwinTest {
   }
 
   private static Survey survey(ShardStatus first, ShardStatus second) {
+    return survey(Map.of(first.copy(), first, second.copy(), second), Map.of());
+  }
+
+  private static Survey survey(Map<Long, ShardStatus> shards, Map<Long, Long> busyJudgedNs) {
+    NodeServices services =
+        new NodeServices(0, new BacklogInStatusTest(), 1, 1L << 30, new Programs());
     ClusterMap map =
         ClusterMap.empty(Settings.defaults(1))
             .with(new Change(0, Map.of(), true, 0, Set.of(), true));
@@ -87,7 +110,7 @@ class RestingTwinTest {
     }
     map = map.with(FIRST).with(SECOND);
     return new Survey(
-        new OperatorReply.NodeView(map, null, null),
+        new OperatorReply.NodeView(map, services, null),
         map,
         false,
         List.of(),
@@ -97,8 +120,8 @@ class RestingTwinTest {
         List.of(),
         List.of(),
         List.of(),
-        Map.of(first.copy(), first, second.copy(), second),
-        Map.of(),
+        shards,
+        busyJudgedNs,
         null);
   }
 }
