@@ -206,7 +206,9 @@ final class BackupRoutes {
     Map<String, String> values = Call.required(backup.values(), "values");
     values.forEach((key, value) -> Call.required(value, key));
     if (backup.suspended() != null) {
-      backup.suspended().forEach((rule, why) -> Call.required(why, "why " + rule + " is suspended"));
+      backup
+          .suspended()
+          .forEach((rule, why) -> Call.required(why, "why " + rule + " is suspended"));
     }
     if (!id.matches("[0-9a-f]{16}")
         || backup.sourceWaitNs() <= 0

@@ -35,7 +35,8 @@ class BackupRoutesTest {
         """;
     BackupRoutes.Contents backup =
         backupWith(
-            "\"values\": {\"destination/chat\": %s}".formatted(Answer.JSON.writeValueAsString(slack)));
+            "\"values\": {\"destination/chat\": %s}"
+                .formatted(Answer.JSON.writeValueAsString(slack)));
 
     assertThatCode(() -> BackupRoutes.settingsOf(backup, Release.FOURTH_LEVEL))
         .doesNotThrowAnyException();

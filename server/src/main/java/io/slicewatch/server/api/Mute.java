@@ -1,9 +1,9 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.server.http.Call;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Call;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

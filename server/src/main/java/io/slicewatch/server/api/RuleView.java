@@ -1,18 +1,18 @@
 package io.slicewatch.server.api;
 
-import java.util.function.Function;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.rules.ast.Rule;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

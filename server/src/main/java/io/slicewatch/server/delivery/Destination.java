@@ -1,7 +1,7 @@
 package io.slicewatch.server.delivery;
 
-import io.slicewatch.cluster.map.Release;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.syntax.TeamNames;

@@ -1,7 +1,5 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.services.Programs;
-import io.slicewatch.cluster.services.NodeServices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
@@ -11,6 +9,8 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.services.NodeServices;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.cluster.shard.ShardStatus;
 import java.util.List;
 import java.util.Map;
