@@ -752,6 +752,8 @@ read only by its author.
 | [N8503](N8503-a-lapse-voids-the-watch-for-slews.md) | fixed | sources that died in an outage became `clock` gaps, if their adopter once stood still |
 | [N8504](N8504-a-lost-lock-in-another-namespace.md) | fixed | a live Java process in another container was adopted once it had read its own lock |
 | [N8505](N8505-a-cold-nodes-first-post-is-late.md) | partly fixed | a type's first post on a cold node was partly late |
+| [N8506](N8506-a-prompt-repeat-is-taken-for-an-overtaken-post.md) | fixed | a repeat of a post with a tag from the future made a `delayed` gap, with no fault |
+| [N8507](N8507-a-dead-scripts-watch-dies-with-it.md) | fixed | events of a Python or Node process that was killed in a stall became `clock` gaps |
 | [N7501](N7501-node-behind-on-rules-refuses.md) | fixed | a node that was behind on the rules refused a right post, with no gap |
 | [N7502](N7502-drain-blinds-posted-types.md) | fixed | a planned drain was a gap of 17 s for posted types |
 | [N7503](N7503-stuttering-node-stops-posted-rules.md) | fixed | one node that kept stalling stopped every rule on a posted type |
@@ -878,6 +880,8 @@ read only by its author.
 | [N8456](N8456-a-late-rule-with-no-wait.md) | fixed | `status` could show a long lag and name no wait |
 | [N8457](N8457-a-rule-is-suspended-while-its-copy-still-works.md) | fixed | a rule was suspended for memory while its copy was still working off a burst |
 | [N8458](N8458-a-rule-is-suspended-for-a-small-part-of-the-memory.md) | open | when many rules fill the memory together, one with little of it is suspended in vain |
+| [N8459](N8459-a-rules-lag-left-out-busy-copies.md) | fixed | a rule's lag left out the ranges whose copies were too busy to answer |
+| [N8460](N8460-a-damaged-backup-is-half-restored.md) | fixed | two kinds of damaged backup got a 500, and one left a cluster half restored |
 | [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
@@ -900,3 +904,4 @@ read only by its author.
 | [N8554](N8554-an-unsieved-pass-handed-over-all-at-once.md) | fixed | in a pass that was not sieved, all of a parent's children left the rings in one turn |
 | [N8555](N8555-an-unknown-timer-multiplied-deadlines.md) | fixed | after an outage, a busy key followed hundreds of deadlines, and its rule was suspended |
 | [N8556](N8556-a-time-of-death-freed-nothing.md) | fixed | `--dead-since` freed no suspect of `only after` |
+| [N8557](N8557-a-short-rate-limit-stalled-its-shard.md) | fixed | a rate limit whose window is within the error bounds stalled its shard |
