@@ -65,7 +65,7 @@ class UnendedLinesTest {
         log.write(rig.event(key).getBytes(UTF_8));
         Files.setLastModifiedTime(rig.logs.resolve("0.log"), modified);
         rig.run();
-        log.setLength(key < 3 ? key * 4L << 20 : log.getFilePointer());
+        log.setLength(key < 3 ? (key * 4L) << 20 : log.getFilePointer());
       }
     }
     rig.run();
