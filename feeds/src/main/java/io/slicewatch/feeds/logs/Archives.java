@@ -76,9 +76,9 @@ final class Archives {
   }
 
   /**
-   * Finds what an archive was made of, and tells whether there is such a file. That is no younger, and has its name or
-   * its time, or else has just gone while it was in use, or has the name that Logback gives it
-   * meanwhile.
+   * Finds what an archive was made of, and tells whether there is such a file. That is no younger,
+   * and has its name or its time, or else has just gone while it was in use, or has the name that
+   * Logback gives it meanwhile.
    */
   private static boolean claim(FoundFile archive, List<LogFile> sources, boolean isExact) {
     String name = LogNames.unpacked(PathText.of(archive.path()));

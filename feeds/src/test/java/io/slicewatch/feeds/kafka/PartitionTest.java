@@ -219,11 +219,15 @@ class PartitionTest implements Nodes {
     Partition partition = open(false);
     fetch(partition, 5, 10);
     try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        OffsetAudit audit = new OffsetAudit(new Consumers(Map.of("bootstrap.servers", "127.0.0.1:" + silent.getLocalPort())).config())) {
+        OffsetAudit audit =
+            new OffsetAudit(
+                new Consumers(Map.of("bootstrap.servers", "127.0.0.1:" + silent.getLocalPort()))
+                    .config())) {
       Node leader = new Node(0, silent.getInetAddress().getHostAddress(), silent.getLocalPort());
 
       // A look that fails is not given to the partition.
-      assertThatThrownBy(() -> audit.hasAll(leader, Uuid.ONE_UUID, new TopicPartition("pay", 0), 1, 5))
+      assertThatThrownBy(
+              () -> audit.hasAll(leader, Uuid.ONE_UUID, new TopicPartition("pay", 0), 1, 5))
           .isInstanceOf(RetriableException.class);
     }
     advanceUntil(partition, () -> taken.size() > 1);

@@ -22,7 +22,8 @@ final class TroubleWatch {
    * The present troubles.
    *
    * @param reports false if another node leads the controller, and this has no more to say
-   * @param isWhole false if this node has no leader, or has only just seen one, and so cannot tell that a trouble has ended
+   * @param isWhole false if this node has no leader, or has only just seen one, and so cannot tell
+   *     that a trouble has ended
    */
   record Look(List<Trouble> troubles, boolean reports, boolean isWhole) {}
 
