@@ -77,7 +77,9 @@ public record DiskRoom(long freeBytes, long passingBytes, long grownBytes) {
     return freeBytes - bytes >= TILES_LEAVE_BYTES;
   }
 
-  /** No lane is trimmed until a lost copy's replacement has its tiles, so they go as checkpoints. */
+  /**
+   * No lane is trimmed until a lost copy's replacement has its tiles, so they go as checkpoints.
+   */
   public boolean takesTilesOfARepair(long bytes) {
     return freeBytes - bytes >= DiskBudget.LAST_BYTES;
   }

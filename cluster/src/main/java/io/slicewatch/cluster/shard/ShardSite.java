@@ -77,8 +77,7 @@ final class ShardSite implements VerdictSink {
     this.publisher = new VerdictPublisher(context);
     this.tiles =
         new TileFolder(
-            context.disk().tiles(folder() + "/tiles", this::takesTiles),
-            context.random());
+            context.disk().tiles(folder() + "/tiles", this::takesTiles), context.random());
     this.checkpointedTiles = tiles.hold(tiles.files.names());
     limitVerdicts();
     reviewRepair();
@@ -92,7 +91,8 @@ final class ShardSite implements VerdictSink {
     List<ShardCopy> live = map.shards().stream().filter(ShardCopy::live).toList();
     isRepair =
         live.stream().noneMatch(other -> other.id() == copy.id())
-            && live.stream().anyMatch(other -> !map.isUp(other.node()) && rangeOf(other).overlaps(range));
+            && live.stream()
+                .anyMatch(other -> !map.isUp(other.node()) && rangeOf(other).overlaps(range));
   }
 
   DiskRoom diskRoom() {

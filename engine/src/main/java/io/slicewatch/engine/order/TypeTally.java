@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How many events of each type a batch has, and their widest bounds. It stays in memory for a page
- * on disk, so in a batch of many types only those with the widest bounds or the most events have entries of their own,
- * and one stands for all the others.
+ * on disk, so in a batch of many types only those with the widest bounds or the most events have
+ * entries of their own, and one stands for all the others.
  */
 final class TypeTally {
   private static final int MOST_TYPES = 16;

@@ -63,8 +63,8 @@ final class OneWideEventTest {
   private void run(String body, String wideType, String rareBody, long apartNs, long busyBoundNs) {
     String others =
         IntStream.range(0, RARE_TYPES)
-            .mapToObj(i ->
-                ("event rare%1$d(k: key) rule r%1$d per k { " + rareBody + " }").formatted(i))
+            .mapToObj(
+                i -> ("event rare%1$d(k: key) rule r%1$d per k { " + rareBody + " }").formatted(i))
             .collect(joining("\n"));
     Program program =
         Program.of(RuleSet.compile("event busy(k: key) rule a per k { " + body + " }\n" + others));

@@ -149,7 +149,8 @@ public final class Simulation {
     Map<String, String> others = isStrained ? Strain.RULE_FILES : Map.of();
     int zones = features.hasZones() && shape.machines() == shape.nodes() ? 3 : 0;
     int level = features.firstLevel(recipe.seed());
-    this.cluster = new SimulatedCluster(world, shape, Nemesis.ruleFiles(tenants, others), zones, level);
+    this.cluster =
+        new SimulatedCluster(world, shape, Nemesis.ruleFiles(tenants, others), zones, level);
     this.subscriber = new SimulatedSubscriber(cluster);
     this.operator = new Operator(cluster);
     this.dismissals = new Dismissals(cluster, operator, subscriber);
@@ -165,7 +166,10 @@ public final class Simulation {
     }
     this.backtests = features.keepsEvents() ? new BacktestJudge(cluster, operator, limits) : null;
     this.recovery = new RecoveryCheck(cluster, operator);
-    this.backlog = isStrained ? new Strain(cluster, tenants, limits, this.history) : fallsBehind ? new SlowShards(cluster, this.history) : null;
+    this.backlog =
+        isStrained
+            ? new Strain(cluster, tenants, limits, this.history)
+            : fallsBehind ? new SlowShards(cluster, this.history) : null;
     Stream.<Network.Observer>of(
             new SyncedOnTwoDisks(cluster, nemesis::hasBadDisk),
             unlessDoomed(new DecisionsStand()),

@@ -407,7 +407,8 @@ public final class Nemesis {
     boolean prunes = struck.containsKey(Fault.FILE_RENAME);
     request(
         fault + (fresh ? ", fresh" : ""),
-        new OperatorRequest.ApplyRules(ruleFiles(tenants, otherFiles), List.of(), prunes, fresh, false));
+        new OperatorRequest.ApplyRules(
+            ruleFiles(tenants, otherFiles), List.of(), prunes, fresh, false));
   }
 
   private void request(Object what, OperatorRequest request) {

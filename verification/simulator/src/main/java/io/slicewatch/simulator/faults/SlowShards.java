@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * Makes the shards take their input too slowly for the usual load.
- * Nothing else is slow, so the oracle excuses no more than it does in any run.
+ * Makes the shards take their input too slowly for the usual load. Nothing else is slow, so the
+ * oracle excuses no more than it does in any run.
  */
 public final class SlowShards implements Backlog {
   private static final Duration WARM_UP = Duration.ofSeconds(4);

@@ -152,7 +152,8 @@ final class SourceFaults {
   void retireDead() {
     if (givesTimesOfDeath) {
       deaths.forEach((name, death) ->
-          retire(node -> new LaneMessage.Retire(Set.of(name), null, Set.of(), dateOn(node, death))));
+          retire(
+              node -> new LaneMessage.Retire(Set.of(name), null, Set.of(), dateOn(node, death))));
     } else if (!deaths.isEmpty()) {
       retire(_ -> new LaneMessage.Retire(new TreeSet<>(deaths.keySet()), null));
     }

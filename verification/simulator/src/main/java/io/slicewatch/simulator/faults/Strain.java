@@ -176,7 +176,9 @@ public final class Strain implements Backlog {
     for (int i = 0; !isEased && !areDisksSmall && i < BURST_EVENTS; i++) {
       ballast.emit("ballast_blob", Map.of("id", "b" + i, "body", BODY));
     }
-    world.schedule(random.nextLong(BETWEEN_BURSTS_NS / 2, BETWEEN_BURSTS_NS * 3 / 2), () -> keepBursting(ballast));
+    world.schedule(
+        random.nextLong(BETWEEN_BURSTS_NS / 2, BETWEEN_BURSTS_NS * 3 / 2),
+        () -> keepBursting(ballast));
   }
 
   /** A real cluster's map changes often. This sets a limit that the verdicts never reach. */
@@ -227,13 +229,16 @@ public final class Strain implements Backlog {
     world.runFor(Duration.ofSeconds(20));
     world.costs().setPriceOfTurn(EASED_TURN_NS);
     BooleanSupplier areTrimmed =
-        () -> ends.keySet().stream().allMatch(id -> cluster.map().log(id).trimOffset() >= ends.get(id));
+        () ->
+            ends.keySet().stream()
+                .allMatch(id -> cluster.map().log(id).trimOffset() >= ends.get(id));
     for (long left = TRIMMED_WITHIN.toSeconds(); left > 0 && !areTrimmed.getAsBoolean(); left--) {
       world.runFor(Duration.ofSeconds(1));
     }
     Invariant.BEING_BEHIND_COSTS_ONLY_TIME.require(
         areTrimmed.getAsBoolean(),
-        () -> "the survivors' disks still hold " + disks.stream().map(FakeDisk::usedBytes).toList());
+        () ->
+            "the survivors' disks still hold " + disks.stream().map(FakeDisk::usedBytes).toList());
     history.accept("the disks are large again, and node %d is back".formatted(lost.id()));
     disks.forEach(disk -> disk.setCapacity(NodeFaults.USUAL_CAPACITY_BYTES));
     cluster.boot(lost);

@@ -279,7 +279,8 @@ class SmallDisksTest {
   /** Until it has, no lane is trimmed. */
   @Test
   void aLostCopysReplacementGetsItsTilesThoughNoOtherTileHasRoom() {
-    try (ShardRig rig = new ShardRig(RULES, new Shape(3, 3, 1, 1, 8 << 20, Duration.ofSeconds(30)))) {
+    try (ShardRig rig =
+        new ShardRig(RULES, new Shape(3, 3, 1, 1, 8 << 20, Duration.ofSeconds(30)))) {
       Application source = rig.source("till", "keep");
       rig.play(KEPT, 5, i -> source.emit("keep", Map.of("id", "k" + i)));
       rig.run(20);
@@ -289,7 +290,8 @@ class SmallDisksTest {
 
       lost.kill();
 
-      rig.await(() -> rig.isSettled() && rig.copies().stream().allMatch(c -> c.node() != lost.id()));
+      rig.await(
+          () -> rig.isSettled() && rig.copies().stream().allMatch(c -> c.node() != lost.id()));
     }
   }
 
