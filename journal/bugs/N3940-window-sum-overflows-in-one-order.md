@@ -20,4 +20,4 @@ Its own failure is no longer in doubt for that reason. The key's other steps sti
 **Left.** If either of two racing events could make the overflow, whichever came first has failed, and both are suspects. Races would have to work out each window in each order. They now take the stamped values.
 
 **Test.** The seed, which has no excuse now, and the first case of `IndirectDoubtTest.anOverflowDoesNotStopTheEventThatItNeeds` failed before.
-`oneOfTwoEventsThatCouldEachOverflowTheSumHasFailed` is the known bug. Seed 5181000094 is excused for it: a window's edge lies 29 µs from an event that would overflow the sum, and a later failure is a suspect.
+`oneOfTwoEventsThatCouldEachOverflowTheSumHasFailed` is the known bug. Seed 5181000094 was excused for it, but that was [the oracle's fault](N8410-the-oracle-ignored-an-overflow-at-a-windows-edge.md).

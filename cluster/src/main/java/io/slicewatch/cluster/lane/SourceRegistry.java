@@ -128,6 +128,10 @@ final class SourceRegistry {
     if (source.missingFromNs == 0) {
       watch.promised(source, earliestNs(hello, nowNs) - 1, nowNs);
       gaps.noteArrears(source);
+    } else if (known == null) {
+      // Its gaps start after its promise. What it has lost here must not be judged meanwhile.
+      long promiseNs = Math.min(earliestNs(hello, nowNs) - 1, draft.state().floorNs(source));
+      watch.promised(source, promiseNs, nowNs);
     }
     standIns.review(source);
     return source;

@@ -101,10 +101,11 @@ final class RaceOracle {
       long lossNs,
       long untilNs) {
     UnsureWindows windows = new UnsureWindows(version.rule, binding, slice);
+    long endNs = Math.min(untilNs, windows.firstFrozenByAnEdgeNs());
     long beforeNs =
         windows.areAllThatIsKept()
-            ? untilNs
-            : Math.min(untilNs, Math.min(lossNs, windows.firstSteeredNs()));
+            ? endNs
+            : Math.min(endNs, Math.min(lossNs, windows.firstSteeredNs()));
     RaceOracle races = new RaceOracle(version, binding, windows);
     for (List<TrueEvent> group : groups(slice)) {
       races.fireTimersBefore(Math.min(beforeNs, earliestNs(group)));

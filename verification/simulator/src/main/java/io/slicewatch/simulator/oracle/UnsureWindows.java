@@ -4,9 +4,13 @@ import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.ast.Window;
+import io.slicewatch.wire.FieldType;
+import io.slicewatch.wire.Values;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +55,50 @@ final class UnsureWindows {
         .mapToLong(TrueEvent::earliestNs)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * The earliest time at which a sum overflows only if an event at its window's far end is inside.
+   * The clocks allow that, and the instance then has no more failures, but no order shows it.
+   */
+  long firstFrozenByAnEdgeNs() {
+    return unsure.stream()
+        .filter(reader -> rule.windows().stream().anyMatch(sum -> edgeMayOverflow(sum, reader)))
+        .mapToLong(TrueEvent::earliestNs)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private boolean edgeMayOverflow(Window window, TrueEvent reader) {
+    if (window.kind() != Window.Kind.SUM
+        || linesFromFirstRead(reader).noneMatch(line -> reads(line, window))) {
+      return false;
+    }
+    BigDecimal sure = BigDecimal.ZERO;
+    List<BigDecimal> atEdge = new ArrayList<>();
+    for (TrueEvent event : slice.subList(0, slice.indexOf(reader) + 1)) {
+      for (Window.Feed feed : window.feeds()) {
+        Object value = event.fields().get(Objects.requireNonNull(feed.field()).name());
+        if (value == null || !reaches(event, feed.trigger())) {
+          continue;
+        }
+        BigDecimal amount = new BigDecimal(value.toString());
+        if (event.equals(reader) || event.earliestNs() >= reader.latestNs() - window.durationNs()) {
+          sure = sure.add(amount);
+        } else if (event.latestNs() >= reader.earliestNs() - window.durationNs()) {
+          atEdge.add(amount);
+        }
+      }
+    }
+    BigDecimal most = atEdge.stream().filter(n -> n.signum() > 0).reduce(sure, BigDecimal::add);
+    BigDecimal least = atEdge.stream().filter(n -> n.signum() < 0).reduce(sure, BigDecimal::add);
+    return !atEdge.isEmpty() && !(fits(most, window) && fits(least, window));
+  }
+
+  private static boolean fits(BigDecimal total, Window window) {
+    return window.type() == FieldType.INT
+        ? total.toBigInteger().bitLength() < Long.SIZE
+        : total.abs().compareTo(BigDecimal.valueOf(Values.MAX_MILLIONTHS, Values.DECIMAL_PLACES)) <= 0;
   }
 
   /**
@@ -111,10 +159,12 @@ final class UnsureWindows {
   }
 
   private boolean readsWindow(Transition line) {
-    return rule.windows().stream()
-        .anyMatch(window ->
-            window.isReadIn(line.guard())
-                || line.assignments().stream().anyMatch(set -> window.isReadIn(set.value())));
+    return rule.windows().stream().anyMatch(window -> reads(line, window));
+  }
+
+  private static boolean reads(Transition line, Window window) {
+    return window.isReadIn(line.guard())
+        || line.assignments().stream().anyMatch(set -> window.isReadIn(set.value()));
   }
 
   private static boolean writes(Transition line) {

@@ -203,6 +203,11 @@ final class LaneRig implements Log {
     return new Sender(name, type, earliestNs, true, SourceKind.PLAIN);
   }
 
+  /** One whose first hello says that the records before this one have been acknowledged. */
+  Sender senderFrom(long sequence, String name, String type, long earliestNs) {
+    return new Sender(name, type, earliestNs, false, SourceKind.PLAIN, sequence);
+  }
+
   /** A source that stamps its events with what it takes for the cluster's time. */
   Sender clockedSender(String name, String type) {
     return clockedSender(name, type, SourceKind.PLAIN);
@@ -332,6 +337,11 @@ final class LaneRig implements Log {
     private boolean v2;
 
     private Sender(String name, String type, long earliestNs, boolean ownTimes, SourceKind kind) {
+      this(name, type, earliestNs, ownTimes, kind, 0);
+    }
+
+    private Sender(String name, String type, long earliestNs, boolean ownTimes, SourceKind kind, long acknowledged) {
+      this.acknowledged = acknowledged;
       this.kind = kind;
       EventSchema schema = EventSchema.of(type, new EventSchema.Field("id", FieldType.KEY));
       info = new SourceInfo(name, 1, name + "-host", 1, ownTimes, List.of(schema));

@@ -318,6 +318,20 @@ class LaneTest {
     assertThat(rig.transcript).containsExactly("Stretch");
   }
 
+  /** A source that has moved says this to the lane that it left, which may never have heard it. */
+  @Test
+  void theTailOfAStrangerWithAcknowledgedRecordsStartsWhereItSays() {
+    payments.keepUp(0, 5_000);
+    long earliestNs = rig.nowNs() - 2_000_000_000L;
+
+    rig.senderFrom(48, "moved", "release", earliestNs).close(48, Request.Ending.UNKNOWN_TAIL);
+    rig.run(500);
+
+    assertThat(rig.notices)
+        .extracting(notice -> ((GapNotice.Stretch) notice).gap().fromNs())
+        .containsExactly(earliestNs);
+  }
+
   @Test
   void retiringEndsTheGapOfASilentSourceAndSparesOneThatIsHeard() {
     rig.sender("accounts", "close").keepUp(0, 35_000);
