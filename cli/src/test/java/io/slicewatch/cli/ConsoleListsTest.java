@@ -2,6 +2,7 @@ package io.slicewatch.cli;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static io.slicewatch.cli.Processes.eventually;
+import static java.util.Objects.requireNonNull;
 
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
@@ -66,7 +67,7 @@ class ConsoleListsTest {
     eventually(() -> Processes.verdicts(client, "wet").size(), count -> count == 300);
     page.waitForResponse("**/search*later_than*", () -> open("alerts?rule=pipes&verdict=open"));
     assertThat(page.locator("tbody tr")).hasCount(200);
-    String id = page.locator("tbody tr").last().getAttribute("data-key");
+    String id = requireNonNull(page.locator("tbody tr").last().getAttribute("data-key"));
 
     Processes.at(nodes, "alerts", "ack", id).outIfOk();
 
@@ -78,7 +79,7 @@ class ConsoleListsTest {
     emit(2, "{'event':'fault','pump':'w%d'}");
     open("alerts?rule=pumps&text=pump+w1");
     page.locator("tbody a").click();
-    String printed = page.locator(".notice code").textContent();
+    String printed = requireNonNull(page.locator(".notice code").textContent());
     String command = printed.replaceFirst("^slicewatch ", "").replaceFirst(" --note.*", "");
     Assertions.assertThat(command).contains("--cluster " + nodes.getFirst());
     for (String note : List.of("seen", "first line\nsecond line")) {
@@ -110,7 +111,7 @@ class ConsoleListsTest {
   void aLongListOfInstancesKeepsItsTimeAndItsPlace() {
     open("instances?rule=loans");
     Locator asOf = page.locator("footer time").first();
-    String first = asOf.getAttribute("datetime");
+    String first = requireNonNull(asOf.getAttribute("datetime"));
     eventually(
         () -> api.get("/v1/instances?rule=loans&limit=1").json().path("as_of").asString(),
         now -> !now.equals(first));

@@ -128,7 +128,9 @@ class KafkaTest {
     IntStream.range(0, COUNTERS).forEach(counter -> expected.add("violation c" + counter));
     List<JsonNode> verdicts =
         eventually(() -> verdictsOf("counted", "settled"), all -> all.size() >= expected.size());
-    assertThat(brief(verdicts)).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(brief(verdicts))
+        .as("%s", verdicts.stream().filter(each -> each.has("reason")).limit(12).toList())
+        .containsExactlyInAnyOrderElementsOf(expected);
     assertThat(verdictsOf("counted"))
         .allMatch(v -> v.path("message").asString().equals("-1 came, not " + rounds));
     Children.kill(third);
