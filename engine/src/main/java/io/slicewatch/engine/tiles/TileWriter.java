@@ -20,7 +20,7 @@ final class TileWriter {
   private static final int WRITE_BYTES = 256 << 10;
   private static final int FETCHED_ROWS = 128;
   private static final int SAMPLES = 16;
-  private static final int MOST_SAMPLE_BYTES = 256;
+  private static final int USUAL_SAMPLE_BYTES = 256;
 
   /** The file, its prints, and for each row of the batch, its number there. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -246,12 +246,15 @@ final class TileWriter {
     dueTicks.forEach(out::writeVarint);
     dueOffsets.forEach(out::writeVarint);
     out.writeAll(timeLists, TimeList::write);
+    // Samples stay in memory, so large rows have fewer.
+    int mostBytes = Math.max(USUAL_SAMPLE_BYTES, 2 * (batch.bytes() / order.length));
+    int samples = Math.max(1, SAMPLES * USUAL_SAMPLE_BYTES / mostBytes);
     int[] sampled =
-        IntStream.range(0, SAMPLES)
-            .map(i -> (int) ((2L * i + 1) * order.length / (2 * SAMPLES)))
+        IntStream.range(0, samples)
+            .map(i -> (int) ((2L * i + 1) * order.length / (2 * samples)))
             .distinct()
             .filter(number ->
-                batch.start(order[number] + 1) - batch.start(order[number]) <= MOST_SAMPLE_BYTES)
+                batch.start(order[number] + 1) - batch.start(order[number]) <= mostBytes)
             .toArray();
     out.writeVarint(sampled.length);
     for (int number : sampled) {

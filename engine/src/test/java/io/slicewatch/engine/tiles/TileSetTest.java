@@ -103,6 +103,19 @@ class TileSetTest {
     assertThat(space.fileBytes()).isPositive().isLessThan(before / 4);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {40, 300, 9000})
+  void rowsOfAnySizeHaveSamples(int bytes) {
+    TileBatch batch = new TileBatch(0);
+    random.longs(100).forEach(hash -> batch.add(hash, 1, TileRow.NEVER, new int[0], bytes));
+    set.write(batch).finish(_ -> true);
+    List<Double> shares = new ArrayList<>();
+    set.sample((_, rows) -> shares.add(rows));
+
+    assertThat(shares.stream().mapToDouble(each -> each).sum()).isBetween(99.9, 100.1);
+    assertThat(shares.size() * bytes).isLessThanOrEqualTo(Math.max(4096, bytes));
+  }
+
   @Test
   void rowsThatStayAreWrittenOnceHoweverManyTilesThereAre() {
     long[] hashes = random.longs(1200 * 270).toArray();
