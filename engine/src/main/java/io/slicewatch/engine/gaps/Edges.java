@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.rules.program.RuleVersion;
+
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -445,7 +447,18 @@ final class Edges {
   /** Whether a gap that has yet to start at a time holds a violation back. */
   boolean awaitsGap(Cause cause, long nowNs) {
     return cause.untilNs() > nowNs
-        && saving(nowNs, cause.untilNs()).stream().anyMatch(gap -> causeIn(gap).overlaps(cause));
+        && (saving(nowNs, cause.untilNs()).stream().anyMatch(gap -> causeIn(gap).overlaps(cause))
+            || !comingForMatches(cause, nowNs).isEmpty());
+  }
+
+  /** The gaps that have yet to start at a time, and that allow a cause which could change a match. */
+  List<Stretch> comingForMatches(Cause cause, long nowNs) {
+    RuleVersion rule = cases.shape().version;
+    return !rule.hasLookups() || !ledger.startsAnyAfter(nowNs)
+        ? List.of()
+        : ledger.starting(rule, nowNs, cause.untilNs()).stream()
+            .filter(gap -> RuleGaps.couldChangeMatch(rule.written(), gap.gap()) && causeIn(gap).overlaps(cause))
+            .toList();
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.rules.ast.Rule;
+
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.Sources;
@@ -144,5 +146,13 @@ public final class RuleGaps {
                 ? Math.min(word.atNs(), word.throughNs(rule.eventNames()))
                 : word.atNs())
         .reduce(Long.MIN_VALUE, Math::max);
+  }
+
+  /** Whether the events that a gap may hide, or may have moved, can change a match of a rule's. */
+  public static boolean couldChangeMatch(Rule rule, Gap gap) {
+    return rule.lookups().stream()
+        .anyMatch(lookup ->
+            gap.types().contains(lookup.origin())
+                || (RuleShape.unsettlesOrder(gap) && gap.types().contains(lookup.event())));
   }
 }

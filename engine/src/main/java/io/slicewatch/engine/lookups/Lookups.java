@@ -1,5 +1,7 @@
 package io.slicewatch.engine.lookups;
 
+import io.slicewatch.engine.gaps.RuleGaps;
+
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EngineCore;
@@ -83,7 +85,7 @@ public final class Lookups implements Lookahead {
 
   /** Whether late events could have spared a failure through a look-up or a window. */
   public static boolean couldSpare(RuleVersion rule, GapNotice.Stretch news, long failedNs) {
-    return (couldChangeMatch(rule.written(), news.gap())
+    return (RuleGaps.couldChangeMatch(rule.written(), news.gap())
             && failedNs <= lastMatchedEffectNs(rule, news))
         || (rule.hasWindows()
             && new WindowPlan(rule).couldSpare(news.gap().types(), news.untilNs(), failedNs));
@@ -97,14 +99,6 @@ public final class Lookups implements Lookahead {
         ? Times.plus(
             Times.plus(news.untilNs(), Durations.longestNs(text)), 2L * Protocol.MAX_ERROR_NS)
         : Long.MAX_VALUE;
-  }
-
-  /** Whether the events that a gap may hide, or may have moved, can change a match of a rule's. */
-  static boolean couldChangeMatch(Rule rule, Gap gap) {
-    return rule.lookups().stream()
-        .anyMatch(lookup ->
-            gap.types().contains(lookup.origin())
-                || (RuleShape.unsettlesOrder(gap) && gap.types().contains(lookup.event())));
   }
 
   private BitSet owned() {

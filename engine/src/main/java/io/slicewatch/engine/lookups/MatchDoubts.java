@@ -336,7 +336,7 @@ final class MatchDoubts {
       known =
           gapDoubts
               .gapsKnown(rule, Math.max(noticedNs, engine.cutNs(rule)))
-              .filter(gap -> Lookups.couldChangeMatch(text, gap.gap()))
+              .filter(gap -> RuleGaps.couldChangeMatch(text, gap.gap()))
               .toList();
       gaps = known;
     }
@@ -435,8 +435,9 @@ final class MatchDoubts {
       return IndirectDoubt.NONE;
     }
     long gapNs = lastGapNs(mark.sinceNs, mark.lastNs, timeNs);
-    // A gap can hold a violation back only once it has been placed.
-    List<Verdict.Gap> named = isOpen(mark) || gapNs > timeNs ? named(mark, timeNs) : List.of();
+    // A gap can hold a violation back only if it is placed within that one's bound.
+    long placedByNs = mark.sinceNs <= timeNs ? latestNs : timeNs;
+    List<Verdict.Gap> named = isOpen(mark) || gapNs > placedByNs ? named(mark, timeNs) : List.of();
     String reason = named.isEmpty() ? null : LookupReports.reason(named.getFirst());
     return gapNs == NO_TIME
         ? new IndirectDoubt(reason, List.of(), Long.MAX_VALUE, named, List.of())
@@ -507,7 +508,7 @@ final class MatchDoubts {
   private void markIfToldLate(Gap gap, long atNs) {
     if (gap.fromNs() < atNs
         && gap.fromNs() <= lastAskedNs
-        && Lookups.couldChangeMatch(text, gap.seenBy(engine.program().rule(rule), atNs))) {
+        && RuleGaps.couldChangeMatch(text, gap.seenBy(engine.program().rule(rule), atNs))) {
       mark(Binding.EMPTY, new Mark(NO_TIME, NO_TIME, gap.fromNs(), atNs, NO_TIME), atNs);
     }
   }

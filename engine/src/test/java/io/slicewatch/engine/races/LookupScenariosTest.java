@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
@@ -35,6 +37,24 @@ class LookupScenariosTest extends StampedScenarios {
 
   private void banned(long ms, String user) {
     emit(ms, 2, "desk", "banned", Map.of("user", user));
+  }
+
+  /** A second gap ends in between, which must release nothing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGapThatStartsWithinAnAskingEventsBoundHoldsItsViolationBack(boolean provesEmpty) {
+    opened(1000, "x", "ann", "s");
+    used(2000, "y", "s");
+    Gap early = new Gap(1, "z", List.of("opened"), at(1500), Gap.Reason.SILENT);
+    Gap late = new Gap(2, "x", List.of("opened"), at(2001), Gap.Reason.SILENT);
+    notice(new GapNotice.Opened(at(1500), early));
+    notice(new GapNotice.Ended(at(2000) + 1, 1, at(2000), true));
+    notice(new GapNotice.Opened(at(2001), late));
+    notice(new GapNotice.Ended(at(5000), 2, at(5000), provesEmpty));
+
+    assertThat(failures(EACH_USE))
+        .isEqualTo(provesEmpty ? List.of("suspect 2000", "violation 2000") : List.of("suspect 2000"));
+    assertTwinsAgree(EACH_USE);
   }
 
   @Test
