@@ -26,7 +26,7 @@ so in a real cluster exact events 1 ns apart were too.
 **Tests.** `InboxTest.aCrowdedInstantIsTakenInPiecesInTheOrderOfTheTrace` and `aWindowOfLargeEventsIsBoundedByItsBytes`, `CrowdsTest`, `SmallHeapsTest.aCrowdIsAGapThatOutlivesARestartAndEndsWithADismissal`, and
 `InterruptionsTest.aSinkThatOverflowsStopsAStormAtOnce`.
 
-**Cost.** A new reason for a gap. It depends on a node's memory, so one twin may report a violation where the other reports a suspect. A burst
+**Cost.** A new reason for a gap. It depends on a node's memory, so one twin may report a violation where the other reports a suspect. A model tester saw that for 60 of 60 failures, on nodes of 512m and 4g. A burst
 with error bounds that only just fitted in the heap now gets that gap. A page on disk takes about 150 bytes more of the heap.
 
 **Rejected.** Refusing at the lane would not start a cluster whose log has the input. Splitting the engine by keys for the length of the crowd

@@ -30,3 +30,5 @@ Once the reserve is gone too, no rule now goes beyond the copy's latest cut. Bef
 The first began by bounding all resident bytes. With a neighbour's timer of 7 days that was 8.0 MB against 5, though one row was left in memory: 800,000 rows in tiles of 64 KiB take that much index. It now counts the rows.
 
 **Cost.** While a rule trails, a key that it shares has two rows on disk, and a row that was there already is written once more. No format changed for this.
+
+**That test failed once,** and its message was not kept. It has no thread and no clock, and three runs of each case gave the same figures to the byte: 36,198, 1,403 and 40,623 rows against its bound of 50,000. So it has no race, and the cause is not known.

@@ -625,7 +625,7 @@ read only by its author.
 | [N4082](N4082-new-node-withdraws-all-the-past.md) | fixed | a new node that reboots before it is ready withdraws every violation on posted types |
 | [N4083](N4083-feed-went-on-past-a-cut-entry.md) | fixed | below level 2, a feed with almost no memory skipped the rest of an entry |
 | [N4084](N4084-suspension-alert-names-no-cluster.md) | fixed | the Prometheus alert for a suspended rule did not say which cluster had it |
-| [N4085](N4085-look-up-just-before-a-gap.md) | open | a look-up at the edge of a gap stays a suspect though the gap held nothing |
+| [N4085](N4085-look-up-just-before-a-gap.md) | fixed | a look-up at the edge of a gap stays a suspect though the gap held nothing |
 | [N4086](N4086-twins-name-joined-drops-differently.md) | fixed | twins can give a suspect's joined drops different IDs |
 | [N4100](N4100-reused-name-misleads-an-old-text.md) | fixed | a rename that frees a name for another spelling gives the old text false violations |
 | [N4101](N4101-third-team-loses-its-field.md) | fixed | a field that one team lacks costs other teams the fields that were sent |

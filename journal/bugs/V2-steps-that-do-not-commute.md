@@ -23,5 +23,4 @@ use the shapes that have short cuts.
 
 **Cost.** A key whose limit refuses amounts is replayed whenever two of its events race, which takes five to ten times as long as a plain step.
 
-**Left.** Among more than 8 racing sums, one that only another order would have refused is not followed. Every order of such a race breaks the rule
-somewhere, but a later violation may name the wrong step.
+**Since then,** a total is unknown after a large race in which some order may refuse a sum, so a later failure that depends on it is a suspect. `RefusalsInLargeRacesTest` covers that.

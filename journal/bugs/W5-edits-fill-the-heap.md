@@ -38,3 +38,13 @@ On six cores shared with two other tests, all 80 edits came into force.
 **The test counted the simulated disks.** Run alone, `EditsAndMemoryTest` measured exactly its bound of 16,384 bytes a version at 18d8358e, and 16,449 after N5250's fix, though it passed in the whole suite.
 A histogram of the heap showed that a third was byte arrays. The simulator holds each file twice, in arrays that double, and a real node holds none. Less those, a version takes 11,339 bytes, which is the history above.
 The test now takes the disks off, and its bound is 12 KiB. That leaves about 1,000 bytes more room than the old one did.
+
+**It also counted dead space.** A full collection leaves garbage in regions that are nearly full: 64 to 268 KB in eight readings. In a JVM that had run no other test, classes that were loaded meanwhile left only 240 KB of the bound. That probably made it fail once.
+It now adds up the live objects of a histogram, with the same bound.
+
+**Why old texts are still kept.** Both ways were read through, and neither was built.
+
+| Option | What it needs |
+|---|---|
+| The controller replaces the oldest changes by a base | The base must give every version, event type and change the index that logs and snapshots have for it, and carry renames, added fields and the splices of versions that still run. That is a new format of the map, and of backups |
+| Nodes keep old texts as strings only | `Linker` goes through the whole history at each edit, and would parse it all again. It would have to go on from its last state, which every program shares today |

@@ -73,6 +73,21 @@ class RefusedEditsTest {
     assertThat(apply(operator, rules.replace(part, edited), true)).isEqualTo(APPLIED);
   }
 
+  @Test
+  void butNotOneThatOnlyAStillOlderTextLacks() {
+    String rules =
+        """
+        event open(session: key, most: int)
+        event use(session: key, size: int) %s
+        rule r per session { state s { on use if size > %s -> t } state t { after 7d fail "x" -> done } }
+        """;
+    String lookup = "with most from last open by session within 1h";
+    Operator operator = found(Release.highestLevel(), rules.formatted("", "0"));
+    assertThat(apply(operator, rules.formatted(lookup, "most"), true)).isEqualTo(APPLIED);
+
+    assertThat(apply(operator, rules.formatted(lookup, "most and size > 1"), false)).isEqualTo(APPLIED);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
