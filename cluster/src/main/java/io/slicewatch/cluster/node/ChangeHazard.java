@@ -88,7 +88,13 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
   /** See {@link InheritedLookups}. Only the newest text hands its look-ups on. */
   static ChangeHazard ofLackingOrigins(Program present, RuleSet before, RuleSet after) {
     return new ChangeHazard(
-        changedRules(present, before, after, (old, next) -> old.equals(present.rulesNamed(next.name()).getLast().latestText()) && InheritedLookups.areLacking(old, next)),
+        changedRules(
+            present,
+            before,
+            after,
+            (old, next) ->
+                old.equals(present.rulesNamed(next.name()).getLast().latestText())
+                    && InheritedLookups.areLacking(old, next)),
         "a look-up would need what the old text has not kept, so a key could break both texts and get no verdict, after this edit of",
         "Add the new text under another name, and remove the old one once the new has run for as"
             + " long as its look-ups reach. Or pass --fresh, and it starts with nothing to look up.");

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.rules.program.RuleVersion;
-
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
@@ -10,6 +8,7 @@ import io.slicewatch.engine.RaceFacts;
 import io.slicewatch.engine.RaceFacts.Racers;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
@@ -451,13 +450,17 @@ final class Edges {
             || !comingForMatches(cause, nowNs).isEmpty());
   }
 
-  /** The gaps that have yet to start at a time, and that allow a cause which could change a match. */
+  /**
+   * The gaps that have yet to start at a time, and that allow a cause which could change a match.
+   */
   List<Stretch> comingForMatches(Cause cause, long nowNs) {
     RuleVersion rule = cases.shape().version;
     return !rule.hasLookups() || !ledger.startsAnyAfter(nowNs)
         ? List.of()
         : ledger.starting(rule, nowNs, cause.untilNs()).stream()
-            .filter(gap -> RuleGaps.couldChangeMatch(rule.written(), gap.gap()) && causeIn(gap).overlaps(cause))
+            .filter(gap ->
+                RuleGaps.couldChangeMatch(rule.written(), gap.gap())
+                    && causeIn(gap).overlaps(cause))
             .toList();
   }
 

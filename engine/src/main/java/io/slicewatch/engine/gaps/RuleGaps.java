@@ -1,7 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.rules.ast.Rule;
-
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.Sources;
@@ -9,6 +7,7 @@ import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.Comparator;

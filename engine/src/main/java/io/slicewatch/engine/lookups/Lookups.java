@@ -1,7 +1,5 @@
 package io.slicewatch.engine.lookups;
 
-import io.slicewatch.engine.gaps.RuleGaps;
-
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EngineCore;
@@ -14,10 +12,9 @@ import io.slicewatch.engine.StepDigests;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Doubts;
-import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.Room;
-import io.slicewatch.engine.gaps.RuleShape;
+import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.races.PartlyLate;
 import io.slicewatch.engine.races.Races;

@@ -253,8 +253,8 @@ final class TileWriter {
         IntStream.range(0, samples)
             .map(i -> (int) ((2L * i + 1) * order.length / (2 * samples)))
             .distinct()
-            .filter(number ->
-                batch.start(order[number] + 1) - batch.start(order[number]) <= mostBytes)
+            .filter(
+                number -> batch.start(order[number] + 1) - batch.start(order[number]) <= mostBytes)
             .toArray();
     out.writeVarint(sampled.length);
     for (int number : sampled) {

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.races;
 
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
@@ -12,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Look-ups under error bounds, drops and gaps. Times are in ms. */
 class LookupScenariosTest extends StampedScenarios {
@@ -53,7 +52,8 @@ class LookupScenariosTest extends StampedScenarios {
     notice(new GapNotice.Ended(at(5000), 2, at(5000), provesEmpty));
 
     assertThat(failures(EACH_USE))
-        .isEqualTo(provesEmpty ? List.of("suspect 2000", "violation 2000") : List.of("suspect 2000"));
+        .isEqualTo(
+            provesEmpty ? List.of("suspect 2000", "violation 2000") : List.of("suspect 2000"));
     assertTwinsAgree(EACH_USE);
   }
 

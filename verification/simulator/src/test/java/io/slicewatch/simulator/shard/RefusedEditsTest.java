@@ -85,7 +85,8 @@ class RefusedEditsTest {
     Operator operator = found(Release.highestLevel(), rules.formatted("", "0"));
     assertThat(apply(operator, rules.formatted(lookup, "most"), true)).isEqualTo(APPLIED);
 
-    assertThat(apply(operator, rules.formatted(lookup, "most and size > 1"), false)).isEqualTo(APPLIED);
+    assertThat(apply(operator, rules.formatted(lookup, "most and size > 1"), false))
+        .isEqualTo(APPLIED);
   }
 
   @ParameterizedTest
