@@ -122,4 +122,4 @@ A model read them, and did not try these. Another then followed up the first and
 - A copy that is behind stays short of its frontier by up to one and a half races, until the frontier moves. One that stands still, as on a full disk, delays those alerts. This was left: they wait for what every later alert waits for, and nothing that moves the frontier waits for them.
 - `EmitterSession.heldBack` sends a delay of 0 whenever credit trails the clock. Emitters of 0.4.0 heed credit by the same code, and get the lower credit first. Only a record that is over 1 s ahead of the clock, with a bound of over 0.5 s, is sent again at once. Each refusal waits for a commit, so that is no tight loop. This was read, and not run.
 
-Three seeds fail, before these changes too, and are not traced: 14000925308 breaks `NO_SILENT_MISS`, and 14000810046 and 14000810092 fail with `--crowded`.
+Three seeds fail, before these changes too, and are not traced: 14000925308 breaks `NO_SILENT_MISS`, and 14000810046 and 14000810092 fail with `--crowded`. They were later found to be N8402, N8403 and N8404.

@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Look-ups under error bounds, drops and gaps. Times are in ms. */
 class LookupScenariosTest extends StampedScenarios {
@@ -35,6 +36,25 @@ class LookupScenariosTest extends StampedScenarios {
 
   private void banned(long ms, String user) {
     emit(ms, 2, "desk", "banned", Map.of("user", user));
+  }
+
+  /** A second gap ends in between, which must release nothing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGapThatStartsWithinAnAskingEventsBoundHoldsItsViolationBack(boolean provesEmpty) {
+    opened(1000, "x", "ann", "s");
+    used(2000, "y", "s");
+    Gap early = new Gap(1, "z", List.of("opened"), at(1500), Gap.Reason.SILENT);
+    Gap late = new Gap(2, "x", List.of("opened"), at(2001), Gap.Reason.SILENT);
+    notice(new GapNotice.Opened(at(1500), early));
+    notice(new GapNotice.Ended(at(2000) + 1, 1, at(2000), true));
+    notice(new GapNotice.Opened(at(2001), late));
+    notice(new GapNotice.Ended(at(5000), 2, at(5000), provesEmpty));
+
+    assertThat(failures(EACH_USE))
+        .isEqualTo(
+            provesEmpty ? List.of("suspect 2000", "violation 2000") : List.of("suspect 2000"));
+    assertTwinsAgree(EACH_USE);
   }
 
   @Test
