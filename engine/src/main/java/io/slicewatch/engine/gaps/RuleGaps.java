@@ -7,6 +7,7 @@ import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.Comparator;
@@ -144,5 +145,13 @@ public final class RuleGaps {
                 ? Math.min(word.atNs(), word.throughNs(rule.eventNames()))
                 : word.atNs())
         .reduce(Long.MIN_VALUE, Math::max);
+  }
+
+  /** Whether the events that a gap may hide, or may have moved, can change a match of a rule's. */
+  public static boolean couldChangeMatch(Rule rule, Gap gap) {
+    return rule.lookups().stream()
+        .anyMatch(lookup ->
+            gap.types().contains(lookup.origin())
+                || (RuleShape.unsettlesOrder(gap) && gap.types().contains(lookup.event())));
   }
 }
