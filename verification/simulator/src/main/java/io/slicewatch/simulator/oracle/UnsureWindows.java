@@ -98,7 +98,8 @@ final class UnsureWindows {
   private static boolean fits(BigDecimal total, Window window) {
     return window.type() == FieldType.INT
         ? total.toBigInteger().bitLength() < Long.SIZE
-        : total.abs().compareTo(BigDecimal.valueOf(Values.MAX_MILLIONTHS, Values.DECIMAL_PLACES)) <= 0;
+        : total.abs().compareTo(BigDecimal.valueOf(Values.MAX_MILLIONTHS, Values.DECIMAL_PLACES))
+            <= 0;
   }
 
   /**

@@ -340,7 +340,13 @@ final class LaneRig implements Log {
       this(name, type, earliestNs, ownTimes, kind, 0);
     }
 
-    private Sender(String name, String type, long earliestNs, boolean ownTimes, SourceKind kind, long acknowledged) {
+    private Sender(
+        String name,
+        String type,
+        long earliestNs,
+        boolean ownTimes,
+        SourceKind kind,
+        long acknowledged) {
       this.acknowledged = acknowledged;
       this.kind = kind;
       EventSchema schema = EventSchema.of(type, new EventSchema.Field("id", FieldType.KEY));
