@@ -79,7 +79,7 @@ final class UnsureWindows {
     for (TrueEvent event : slice.subList(0, slice.indexOf(reader) + 1)) {
       for (Window.Feed feed : window.feeds()) {
         Object value = event.fields().get(Objects.requireNonNull(feed.field()).name());
-        if (value == null || !reaches(event, feed.trigger())) {
+        if (!(value instanceof Number) || !reaches(event, feed.trigger())) {
           continue;
         }
         BigDecimal amount = new BigDecimal(value.toString());
