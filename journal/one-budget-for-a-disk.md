@@ -8,7 +8,7 @@ Seven kinds of writer shared a disk, and each had a threshold of its own, or non
 |---|---|---|
 | A backlog | 2 GiB | 2 GiB, and half of what lanes and spills hold |
 | Copies of a lost node's lanes | 128 MiB, which is after events | 1 GiB, or 256 MiB and what the lanes hold if that is less |
-| Tiles | 1 GiB, with no regard to checkpoints | 512 MiB. Those of [a lost copy's replacement](bugs/N8408-a-replacement-cannot-fetch-its-tiles.md) go down to 64 MiB |
+| Tiles | 1 GiB, with no regard to checkpoints | 512 MiB. Those of [a lost copy's replacement](bugs/N8408-a-replacement-cannot-fetch-its-tiles.md) go on while a trim would leave 320 MiB |
 | Events | 256 MiB | The same |
 | Spills, and a returning node's own copies | Never | 128 MiB. A spill of under a quarter of the free space goes on |
 | Verdicts | Half of what was free | Half of what is free or passing, and never the last 96 MiB |

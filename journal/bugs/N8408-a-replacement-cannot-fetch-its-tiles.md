@@ -9,8 +9,12 @@ Lanes are trimmed only behind checkpoints on two nodes, so they then grow until 
 
 **Cause.** Tiles stop at 512 MiB free, before events do. But a replacement's tiles are a part of its first checkpoint, which frees room. The copies of the lost node's lanes may by themselves take a disk below that.
 
-**Fix.** While a new copy stands in for one whose node is down, its tiles may take what checkpoints may. Other new copies still stop at 512 MiB, so that balancing never takes the room of events.
+**Fix.** While a new copy stands in for one whose node is down, its tiles may go on while the lanes, once trimmed, would have 64 MiB more than events need. If they would have too little anyway, the tiles may take what checkpoints may.
+Other new copies still stop at 512 MiB, so that balancing never takes the room of events.
 
-**Cost.** If the tiles do not fit even so, each try takes the room of events for a moment. Without the copy, the lanes would fill that room anyway.
+**The first fix was wrong.** It always let them go down to 64 MiB, since the lanes would fill that room anyway. A tester, which is a model, showed on real processes that at one event a second they would not:
+770 MiB of tiles left 228 MiB, and every lane refused events for good. Tiles never give their room back.
 
-**Test.** `SmallDisksTest.aLostCopysReplacementGetsItsTilesThoughNoOtherTileHasRoom` failed before.
+**Limit.** Tiles that do not fit beside that room are still refused. The range then has one copy, and its lanes grow, until there is more disk. What a stated delay keeps in the lanes counts as if a trim would free it.
+
+**Test.** `SmallDisksTest.aLostCopysReplacementGetsItsTilesThoughNoOtherTileHasRoom` failed before. Two cases of `DiskBudgetTest.aRepairsTilesTakeNoRoomThatEventsWouldHaveOnceTheLanesAreTrimmed` failed with the first fix.

@@ -5,9 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.services.DiskBudget;
 import io.slicewatch.cluster.services.DiskRoom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DiskBudgetTest {
   private static final long GIB = 1L << 30;
+
+  @ParameterizedTest
+  @CsvSource({"400, 0, true", "300, 0, false", "200, 300, true", "200, 80, false", "80, 40, true"})
+  void aRepairsTilesTakeNoRoomThatEventsWouldHaveOnceTheLanesAreTrimmed(
+      long freeMib, long passingMib, boolean fits) {
+    DiskRoom room = new DiskRoom(freeMib << 20, passingMib << 20);
+
+    assertThat(room.takesTilesOfARepair(1 << 20)).isEqualTo(fits);
+  }
 
   @Test
   void whereLogsStopCheckpointsStillFitOneAfterAnother() {

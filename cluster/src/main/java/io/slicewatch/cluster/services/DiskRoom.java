@@ -78,10 +78,14 @@ public record DiskRoom(long freeBytes, long passingBytes, long grownBytes) {
   }
 
   /**
-   * No lane is trimmed until a lost copy's replacement has its tiles, so they go as checkpoints.
+   * No lane is trimmed until a lost copy's replacement has its tiles, so they may borrow what a trim
+   * will free. They stay, so they stop well short of what events need after that, unless the disk
+   * has no such room anyway.
    */
   public boolean takesTilesOfARepair(long bytes) {
-    return freeBytes - bytes >= DiskBudget.LAST_BYTES;
+    long forEventsBytes = freeBytes + passingBytes - EVENTS_LEAVE_BYTES;
+    return freeBytes - bytes >= DiskBudget.LAST_BYTES
+        && (forEventsBytes < 0 || forEventsBytes - bytes >= DiskBudget.LAST_BYTES);
   }
 
   public boolean takesEvents() {

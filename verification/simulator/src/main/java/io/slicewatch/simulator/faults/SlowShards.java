@@ -17,7 +17,6 @@ public final class SlowShards implements Backlog {
   /** After the faults, the busiest shard has this many times the capacity that it needs. */
   private static final int HEADROOM = 4;
 
-  private final SimulatedCluster cluster;
   private final SimulatedWorld world;
   private final RandomGenerator random;
   private final Consumer<String> history;
@@ -25,7 +24,6 @@ public final class SlowShards implements Backlog {
   private long usualBytes;
 
   public SlowShards(SimulatedCluster cluster, Consumer<String> history) {
-    this.cluster = cluster;
     this.world = cluster.world();
     this.random = world.newRandom();
     this.history = history;

@@ -230,8 +230,8 @@ public final class Strain implements Backlog {
     world.costs().setPriceOfTurn(EASED_TURN_NS);
     BooleanSupplier areTrimmed =
         () ->
-            ends.keySet().stream()
-                .allMatch(id -> cluster.map().log(id).trimOffset() >= ends.get(id));
+            ends.entrySet().stream()
+                .allMatch(end -> cluster.map().log(end.getKey()).trimOffset() >= end.getValue());
     for (long left = TRIMMED_WITHIN.toSeconds(); left > 0 && !areTrimmed.getAsBoolean(); left--) {
       world.runFor(Duration.ofSeconds(1));
     }

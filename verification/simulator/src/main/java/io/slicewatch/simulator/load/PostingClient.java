@@ -365,19 +365,24 @@ final class PostingClient implements Client {
     }
   }
 
-  /**
-   * A proxy may send a post again that the client has had its answer to. While a numbered client
-   * keeps its next one back, that would look like a lost answer, which is a gap.
-   */
+  /** A proxy may send a post again that the client has had its answer to. */
   private void repeatNowAndThen(Open post) {
-    boolean mayRepeat = style != Style.PLAIN && !(style == Style.NUMBERED && statesWaits);
-    if (mayRepeat && random.nextInt(10) == 0) {
-      world.schedule(
-          random.nextLong(timeoutNs),
-          () ->
-              reachable().stream()
-                  .findAny()
-                  .ifPresent(node -> cluster.port(node).accept(post.post, Poster.PLAIN, _ -> {})));
+    if (style != Style.PLAIN && random.nextInt(10) == 0) {
+      world.schedule(random.nextLong(timeoutNs), () -> repeat(post));
+    }
+  }
+
+  private void repeat(Open post) {
+    // Its token names its types, so that a gap for the repeat is no other tenant's.
+    Poster proxy = new Poster(0, List.copyOf(typeNames()));
+    reachable().stream()
+        .findAny()
+        .ifPresent(node -> cluster.port(node).accept(post.post, proxy, _ -> {}));
+    // To the cluster, a numbered client has then waited all that time for an answer.
+    if (style == Style.NUMBERED
+        && lastTaken != null
+        && world.trueTimeNs() - lastTaken.happenedNs() >= Protocol.MAX_ERROR_NS) {
+      allowGap(Cause.LOSS);
     }
   }
 
