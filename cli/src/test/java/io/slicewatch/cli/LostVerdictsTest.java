@@ -30,9 +30,15 @@ class LostVerdictsTest {
           status.at("/verdict_log/nodes").valueStream().map(JsonNode::asInt).toList();
 
       gone.stream().map(cluster.processes()::get).forEach(Children::kill);
-      eventually(
-          () -> slicewatch("node", "give-up", "" + gone.getFirst(), "" + gone.getLast(), nodes),
-          ended -> ended.status() == 0);
+      List<Integer> voters =
+          status.path("nodes").valueStream()
+              .filter(node -> node.path("voter").asBoolean())
+              .map(node -> node.path("id").asInt())
+              .toList();
+      if (2 * voters.stream().filter(gone::contains).count() >= voters.size()) {
+        insist("override", gone, nodes);
+      }
+      insist("give-up", gone, nodes);
       eventually(client::status, calm -> calm.path("waits").isEmpty());
 
       // A shard that replays its lane may have published the verdict again.
@@ -44,5 +50,12 @@ class LostVerdictsTest {
                 assertThat(partial.err()).contains("may also have been lost");
               });
     }
+  }
+
+  /** The command is refused until the cluster has missed both nodes. */
+  private static void insist(String command, List<Integer> gone, String nodes) {
+    eventually(
+        () -> slicewatch("node", command, "" + gone.getFirst(), "" + gone.getLast(), nodes),
+        ended -> ended.status() == 0);
   }
 }

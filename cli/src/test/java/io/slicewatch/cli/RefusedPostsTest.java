@@ -53,7 +53,8 @@ class RefusedPostsTest {
           "space",
           "head",
           "packed",
-          "cut");
+          "cut",
+          "beat");
 
   private static final String RULE =
       """
@@ -70,6 +71,9 @@ class RefusedPostsTest {
       """;
 
   private static final String ON_ARRIVAL = "/v1/events?on_arrival=true";
+  /** These cases must know of every stall so far, and other cases' slow posts would go unseen. */
+  private static final int BEFORE_UNTIMED_CALLS = Order.DEFAULT - 1;
+
   private static final String INEXACT = "0.30000000000000004";
 
   private final ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2));
@@ -77,6 +81,7 @@ class RefusedPostsTest {
   private final ClusterClient client = new ClusterClient(endpoints, null);
   private final Described first = new Described(endpoints.get(0));
   private final Described second = new Described(endpoints.get(1));
+  private final Stalls stalls;
 
   RefusedPostsTest() throws IOException {
     String rules =
@@ -87,10 +92,12 @@ class RefusedPostsTest {
     Processes.slicewatch("rules", "apply", file.toString(), "--cluster", endpoints.getFirst())
         .outIfOk();
     eventually(() -> second.get("/v1/rules").json().path("files").size(), files -> files == 1);
+    stalls = new Stalls(endpoints, lines("beat", "audit", "x"));
   }
 
   @AfterAll
   void stop() {
+    stalls.close();
     scratch.close();
   }
 
@@ -151,10 +158,11 @@ class RefusedPostsTest {
   }
 
   @Test
+  @Order(BEFORE_UNTIMED_CALLS)
   void aWrongParameterLeavesAGap() {
     order("parameter");
 
-    Described.Reply bad = second.post("/v1/events?sequence=3", payment("parameter", "a", "1"));
+    Described.Reply bad = stalls.post(second, "/v1/events?sequence=3", payment("parameter", "a", "1"));
 
     assertThat(bad.status()).isEqualTo(400);
     assertOnlyTheFirstIsInDoubt("parameter");
@@ -241,6 +249,7 @@ class RefusedPostsTest {
   }
 
   @ParameterizedTest
+  @Order(BEFORE_UNTIMED_CALLS)
   @CsvSource({"percent, ?source=100%", "space, ?source=two words"})
   void aMalformedAddressLeavesAGap(String kind, String query) {
     order(kind);
@@ -262,7 +271,10 @@ class RefusedPostsTest {
   }
 
   @Test
+  @Order(BEFORE_UNTIMED_CALLS)
   void aConnectionThatClosesWithinAHeadLeavesNoGap() throws IOException {
+    // A gap for the types that are posted without times would now cover the payments.
+    assertThat(stalls.post(first, "/v1/events", payment("cut", "other", "1")).status()).isEqualTo(200);
     order("cut");
     URI node = URI.create("http://" + endpoints.getFirst());
     try (Socket socket = new Socket(node.getHost(), node.getPort())) {
@@ -272,7 +284,8 @@ class RefusedPostsTest {
     }
     first.post(ON_ARRIVAL, payment("cut", "a", "1"));
 
-    assertThat(audit("cut")).containsExactlyInAnyOrder("b unpaid", "c unpaid");
+    assertThat(audit("cut")).noneMatch(found -> found.startsWith("a "));
+    assertTheOthersAreUnpaid("cut");
   }
 
   /** Its gap is for every type, so it comes last. */
@@ -292,7 +305,7 @@ class RefusedPostsTest {
     String request =
         "POST /v1/events%s HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: %d\r\n\r\n%s"
             .formatted(query, headers, body.length(), body);
-    return eventually(() -> answerTo(request), line -> !line.matches(".* (429|503) .*"));
+    return stalls.untilTaken(() -> answerTo(request), line -> Integer.parseInt(line.split(" ", -1)[1]));
   }
 
   private String answerTo(String request) {
@@ -309,15 +322,22 @@ class RefusedPostsTest {
     assertThat(first.post(ON_ARRIVAL, lines(kind, "order", "a", "b", "c")).status()).isEqualTo(200);
   }
 
-  /** No parameter of such a post counts, so a stall may add a {@code delayed} gap for all keys. */
   private void assertOnlyTheFirstIsInDoubt(String kind) {
     assertThat(audit(kind)).filteredOn(found -> found.startsWith("a ")).containsExactly("a unsure");
-    assertThat(verdictsOf(kind))
-        .filteredOn(verdict -> !verdict.at("/binding/id").asString().equals("a"))
+    assertTheOthersAreUnpaid(kind);
+  }
+
+  /** The type has been posted without times, so a stall adds a {@code delayed} gap for all keys. */
+  private void assertTheOthersAreUnpaid(String kind) {
+    List<JsonNode> verdicts = verdictsOf(kind);
+    boolean mayBeDelayed = stalls.wereSeen();
+    System.err.println("PROBE " + kind + " " + mayBeDelayed);
+    assertThat(verdicts)
+        .filteredOn(verdict -> !Set.of("a", "other").contains(verdict.at("/binding/id").asString()))
         .allMatch(verdict ->
             describe(verdict).endsWith("unpaid")
-                || Set.copyOf(verdict.path("gaps").findValuesAsString("cause"))
-                    .equals(Set.of("delayed")))
+                || (mayBeDelayed && Set.copyOf(verdict.path("gaps").findValuesAsString("cause"))
+                    .equals(Set.of("delayed"))))
         .map(verdict -> verdict.at("/binding/id").asString())
         .containsOnly("b", "c");
   }

@@ -5,7 +5,6 @@ import static io.slicewatch.cli.Processes.slicewatch;
 import static io.slicewatch.cli.Processes.verdicts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.slicewatch.cluster.lane.PostDesk;
 import java.io.BufferedReader;
@@ -241,15 +240,16 @@ class UpAndNodeTest {
 
     Process drain = start("node", "drain", "2", "--cluster", cluster);
     eventually(client::status, status -> status.at("/nodes/2/draining").asBoolean(true));
+    boolean isCancelled = true;
     try {
       client.call("POST", "/v1/nodes/drain", Map.of("node", 2, "cancel", true));
     } catch (CommandFailure tooLate) {
       assertThat(tooLate).hasMessage("the cluster has no node 2");
+      isCancelled = false;
     }
 
-    int exit = drain.waitFor();
-    assumeTrue(client.status().path("nodes").size() == 3, "the drain ended before the cancel");
-    assertThat(exit).isEqualTo(CommandFailure.UNFINISHED);
+    assertThat(drain.waitFor()).isEqualTo(isCancelled ? CommandFailure.UNFINISHED : 0);
+    assertThat(client.status().path("nodes")).hasSize(isCancelled ? 3 : 2);
   }
 
   @Test

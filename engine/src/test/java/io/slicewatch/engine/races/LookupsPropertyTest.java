@@ -16,6 +16,7 @@ import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -73,7 +74,8 @@ class LookupsPropertyTest {
     List<Finding> truth = Interpreter.check(given.rules, given.trace, given.endNs);
     for (int round = 0; round < 10; round++) {
       List<Stamped> logged = new ArrayList<>();
-      Map<Stamped, Long> refusedNs = new HashMap<>();
+      // Two like events of different times may be moved to one place.
+      IdentityHashMap<Stamped, Long> refusedNs = new IdentityHashMap<>();
       for (TraceEvent event : given.trace) {
         boolean isLate = given.random.nextInt(20) == 0;
         long placeNs = event.timeNs() + given.random.nextInt(1, 30) * given.tickNs;
@@ -84,6 +86,9 @@ class LookupsPropertyTest {
         }
       }
       logged.sort(Comparator.comparingLong(Stamped::timeNs));
+      long firstLateNs = refusedNs.values().stream().reduce(Long.MAX_VALUE, Math::min);
+      List<Finding> beforeEveryLateEvent =
+          truth.stream().filter(real -> real.isViolation() && real.timeNs() < firstLateNs).toList();
       List<Set<Finding>> standingByCut = new ArrayList<>();
       for (int entryEvents : List.of(1, 1000)) {
         RacingShards shards =
@@ -97,6 +102,9 @@ class LookupsPropertyTest {
             .as("round %d of %s", round, given.text)
             .allMatch(told -> truth.stream().anyMatch(real -> bearsOut(real, told)));
         standingByCut.add(standing.stream().map(Fleet::finding).collect(toSet()));
+        assertThat(standingByCut.getLast())
+            .as("what came before every late event, in round %d of %s", round, given.text)
+            .containsAll(beforeEveryLateEvent);
       }
       assertThat(standingByCut.getFirst()).as(given.text).isEqualTo(standingByCut.getLast());
     }

@@ -143,6 +143,9 @@ final class SilentClients {
       endSilence(client);
     }
     long dueNs = quietNs <= overdueNs ? overdueNs - quietNs : CHECK_EVERY_NS;
+    if (client.state == State.DOUBTED) {
+      dueNs = Math.min(dueNs, client.beganNs + RESENT_NS - nowNs);
+    }
     client.checkAtNs = nowNs + Math.min(dueNs, CHECK_EVERY_NS);
   }
 

@@ -83,10 +83,11 @@ class FieldsAsSentTest {
           RuleSet alone = RuleSet.compile(text.file(edition));
           String expected = readAlone(line, alone, text.field);
           String got = read(line, declared, presentType(program, edition), text.field);
-          // With no attempts a text may lose a value, or get a number as another's key had it.
           boolean isExcused =
               level < Release.THIRD_LEVEL
-                  && (got.equals(GAP) || (expected.equals(GAP) && got.equals(FIVE_AS_TEXT)));
+                  && (got.equals(GAP)
+                      ? anotherReadsItOtherwise(line, texts, text)
+                      : expected.equals(GAP) && got.equals(FIVE_AS_TEXT) && isAlsoAKey(texts, text));
           if (!isExcused) {
             assertThat(got).as("%s, for text %d of %s", line, edition, texts).isEqualTo(expected);
           }
@@ -95,6 +96,19 @@ class FieldsAsSentTest {
       }
     }
     assertThat(values).isGreaterThan(500);
+  }
+
+  /** With no attempts, one text's misfit, or its other type for a field, may cost all their values. */
+  private static boolean anotherReadsItOtherwise(String line, List<Text> texts, Text text) {
+    return texts.stream()
+        .anyMatch(other ->
+            readAlone(line, RuleSet.compile(other.file(0)), other.field).equals(GAP)
+                || (other.field.equals(text.field) && !other.type.equals(text.type)));
+  }
+
+  /** A number is then logged as that key's digits, and a key can stand for a text. */
+  private static boolean isAlsoAKey(List<Text> texts, Text text) {
+    return texts.stream().anyMatch(other -> other.field.equals(text.field) && other.type.equals("key"));
   }
 
   /** A backtest may read any declared field, though no rule in force does. */

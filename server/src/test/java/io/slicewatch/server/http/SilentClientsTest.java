@@ -38,13 +38,16 @@ class SilentClientsTest {
     assertThat(told).isEmpty();
   }
 
-  @Test
-  void oneLostProbeIsWaitedForAndIsNoGap() {
+  /** The wait is as long as the manual says. It cannot be shorter, as the next case shows. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40, 80, 120, 160})
+  void oneLostProbeIsWaitedForAndIsNoGap(int roundTripMs) {
+    roundTripNs = roundTripMs * MS;
     isCutOff = true;
     run(2000);
     assertThat(sweptNs).isZero();
     isCutOff = false;
-    run(2680);
+    run(2440);
     assertThat(sweptNs).isEqualTo(nowNs);
     clients.posted(channel, TYPES, nowNs);
 
@@ -53,7 +56,7 @@ class SilentClientsTest {
 
   /** The post was sent during the cut, and its client's kernel has sent it again. */
   @ParameterizedTest
-  @CsvSource({"1280, 0", "1800, 0", "2000, 1000", "2000, 2200"})
+  @CsvSource({"1280, 0", "1800, 0", "2000, 1000", "2000, 2200", "2000, 2400"})
   void butItIsOneIfAPostFollows(int cutMs, int laterMs) {
     isCutOff = true;
     run(cutMs);

@@ -21,7 +21,6 @@ import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -190,8 +189,8 @@ class OutagesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 3", "false, 3", "true, 40", "false, 40", "true, 200", "false, 200"})
-  void whatAWrongVouchLosesBlamesNobody(boolean everyNodeIsDown, int diskAgeS) {
+  @CsvSource({"true, 3, 0", "false, 3, 0", "true, 40, 0", "false, 40, 0", "true, 200, 0", "false, 200, 0", "true, 3, 1", "false, 3, 1", "true, 40, 1", "false, 40, 1", "true, 200, 1", "false, 200, 1"})
+  void whatAWrongVouchLosesBlamesNobody(boolean everyNodeIsDown, int diskAgeS, int role) {
     Application captures = connect("capture");
     Application holds = connect("hold");
     emit(holds, "hold", 0, 100);
@@ -203,7 +202,9 @@ class OutagesTest {
             .orElseThrow()
             .lane();
     List<Host> pair = cluster.map().log(lane).open().holders().stream().map(world::host).toList();
-    Host survivor = pair.stream().min(Comparator.comparingInt(Host::id)).orElseThrow();
+    Host survivor = pair.get(role);
+    int lost = pair.get(1 - role).id();
+    System.err.println("PROBE " + pair.stream().map(Host::id).toList() + " voters " + cluster.map().voters() + " logs " + cluster.map().logs().stream().map(log -> log.id() + ":" + log.open().holders()).toList());
     FakeDisk.Image old = survivor.disk().image();
     emit(captures, "capture", 0, 100);
     run(diskAgeS);
@@ -214,7 +215,20 @@ class OutagesTest {
         .filter(host -> host.equals(survivor) || !pair.contains(host))
         .forEach(cluster::boot);
     run(10);
-    operator.await(new OperatorRequest.Vouch(survivor.id()));
+    // The controller and other logs may wait for the lost node too. The word for their disks is true.
+    List<Integer> restarted =
+        everyNodeIsDown ? cluster.hosts().stream().map(Host::id).filter(node -> node != lost).toList() : List.of(survivor.id());
+    if (cluster.map().voters().contains(lost)) {
+      vouchFor(restarted, cluster.map().voters());
+      run(10);
+    }
+    vouchFor(
+        restarted,
+        cluster.map().logs().stream()
+            .map(log -> log.open().holders())
+            .filter(holders -> holders.contains(lost))
+            .flatMap(List::stream)
+            .toList());
     run(90);
 
     assertThat(subscriber.violations()).isEmpty();
@@ -224,6 +238,12 @@ class OutagesTest {
     emit(holds, "hold", 100, 101);
     run(35);
     assertThat(holdsIn(subscriber.violations())).containsExactly(100);
+  }
+
+  private void vouchFor(List<Integer> restarted, List<Integer> partners) {
+    restarted.stream()
+        .filter(partners::contains)
+        .forEach(node -> operator.await(new OperatorRequest.Vouch(node)));
   }
 
   @Test

@@ -21,7 +21,7 @@ class SlowNodeTest {
   private static final int LANE_TICK_MS = 100;
 
   @ParameterizedTest
-  @CsvSource({"3, 0, 20, 9", "5, 0, 20, 6", "5, 1, 20, 6", "5, 0, 5, 15"})
+  @CsvSource({"3, 0, 20, 6", "5, 0, 20, 6", "5, 1, 20, 6", "5, 0, 5, 15"})
   void aNodeThatLosesPacketsIsEvictedNamedAndLaterForgiven(
       int nodes, int role, int percent, int withinSeconds) {
     try (Pingers rig = new Pingers(nodes, 2, 0)) {

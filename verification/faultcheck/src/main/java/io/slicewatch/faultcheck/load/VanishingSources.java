@@ -116,7 +116,10 @@ final class VanishingSources {
   private void dismiss(String gap) throws IOException, InterruptedException {
     try {
       run.api.command("/v1/gaps/dismiss", Map.of("gap", gap));
-    } catch (IOException notFound) {
+    } catch (IOException refused) {
+      if (!String.valueOf(refused.getMessage()).matches("(?s).* got 400 .*there is no gap " + gap + ".*")) {
+        throw refused;
+      }
       run.api.command("/v1/gaps/dismiss", Map.of("gap", gap, "force", true));
     }
   }
