@@ -625,7 +625,7 @@ read only by its author.
 | [N4082](N4082-new-node-withdraws-all-the-past.md) | fixed | a new node that reboots before it is ready withdraws every violation on posted types |
 | [N4083](N4083-feed-went-on-past-a-cut-entry.md) | fixed | below level 2, a feed with almost no memory skipped the rest of an entry |
 | [N4084](N4084-suspension-alert-names-no-cluster.md) | fixed | the Prometheus alert for a suspended rule did not say which cluster had it |
-| [N4085](N4085-look-up-just-before-a-gap.md) | open | a look-up at the edge of a gap stays a suspect though the gap held nothing |
+| [N4085](N4085-look-up-just-before-a-gap.md) | fixed | a look-up at the edge of a gap stays a suspect though the gap held nothing |
 | [N4086](N4086-twins-name-joined-drops-differently.md) | fixed | twins can give a suspect's joined drops different IDs |
 | [N4100](N4100-reused-name-misleads-an-old-text.md) | fixed | a rename that frees a name for another spelling gives the old text false violations |
 | [N4101](N4101-third-team-loses-its-field.md) | fixed | a field that one team lacks costs other teams the fields that were sent |
@@ -752,6 +752,8 @@ read only by its author.
 | [N8503](N8503-a-lapse-voids-the-watch-for-slews.md) | fixed | sources that died in an outage became `clock` gaps, if their adopter once stood still |
 | [N8504](N8504-a-lost-lock-in-another-namespace.md) | fixed | a live Java process in another container was adopted once it had read its own lock |
 | [N8505](N8505-a-cold-nodes-first-post-is-late.md) | partly fixed | a type's first post on a cold node was partly late |
+| [N8506](N8506-a-prompt-repeat-is-taken-for-an-overtaken-post.md) | fixed | a repeat of a post with a tag from the future made a `delayed` gap, with no fault |
+| [N8507](N8507-a-dead-scripts-watch-dies-with-it.md) | fixed | events of a Python or Node process that was killed in a stall became `clock` gaps |
 | [N7501](N7501-node-behind-on-rules-refuses.md) | fixed | a node that was behind on the rules refused a right post, with no gap |
 | [N7502](N7502-drain-blinds-posted-types.md) | fixed | a planned drain was a gap of 17 s for posted types |
 | [N7503](N7503-stuttering-node-stops-posted-rules.md) | fixed | one node that kept stalling stopped every rule on a posted type |
@@ -788,6 +790,8 @@ read only by its author.
 | [N8615](N8615-a-second-rename-refuses-a-token.md) | fixed | after an event's second rename, a token for its first name was refused |
 | [N8616](N8616-the-console-and-inspect-mislead.md) | fixed | the console and `inspect` misled about endings and long lists |
 | [N8617](N8617-a-rolling-restart-strands-a-trouble.md) | fixed | after a rolling restart, a trouble's alert stayed open in PagerDuty |
+| [N8618](N8618-a-new-watch-tells-that-all-is-well.md) | fixed | a leader that had just begun to watch told that all was well while a trouble lasted |
+| [N8619](N8619-a-later-log-accounts-for-an-archive.md) | fixed | a later log of the same name accounted for an archive that was never read |
 | [N7700](N7700-retry-counts-part-of-a-record-twice.md) | fixed | an OpenTelemetry retry counted part of a record twice |
 | [N7701](N7701-live-spool-is-adopted.md) | fixed | a live Java emitter's spool was adopted once its lock was deleted |
 | [N7702](N7702-live-hosts-retires-too-much.md) | fixed | `sources retire --live-hosts` retired bridges, and sources of listed places |
@@ -812,6 +816,9 @@ read only by its author.
 | [N8403](N8403-a-sum-that-nothing-reads-freezes-a-key.md) | fixed | a window's sum that nothing read put its key in doubt for good |
 | [N8404](N8404-a-search-for-violations-reads-every-rules.md) | fixed | a search for violations to withdraw read those of every rule |
 | [N8405](N8405-rounding-over-a-range-was-anything.md) | fixed | a rounded quotient of a range could be anything |
+| [N8406](N8406-a-spill-keeps-the-room-of-checkpoints.md) | fixed | on a nearly full disk, a spill's dead pages kept checkpoints out for good |
+| [N8407](N8407-a-burst-crowds-the-rules-of-other-types.md) | fixed | a burst of one type gave the rules of other types a `crowded` gap |
+| [N8408](N8408-a-replacement-cannot-fetch-its-tiles.md) | fixed | with under 512 MiB free, a lost copy was never replaced, and no lane was trimmed |
 | [N8251](N8251-a-damaged-head-gives-up-a-restored-lane.md) | fixed | after a restore, one damaged head gave up a whole lane |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
 | [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
@@ -876,6 +883,8 @@ read only by its author.
 | [N8456](N8456-a-late-rule-with-no-wait.md) | fixed | `status` could show a long lag and name no wait |
 | [N8457](N8457-a-rule-is-suspended-while-its-copy-still-works.md) | fixed | a rule was suspended for memory while its copy was still working off a burst |
 | [N8458](N8458-a-rule-is-suspended-for-a-small-part-of-the-memory.md) | open | when many rules fill the memory together, one with little of it is suspended in vain |
+| [N8459](N8459-a-rules-lag-left-out-busy-copies.md) | fixed | a rule's lag left out the ranges whose copies were too busy to answer |
+| [N8460](N8460-a-damaged-backup-is-half-restored.md) | fixed | two kinds of damaged backup got a 500, and one left a cluster half restored |
 | [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
@@ -898,3 +907,5 @@ read only by its author.
 | [N8554](N8554-an-unsieved-pass-handed-over-all-at-once.md) | fixed | in a pass that was not sieved, all of a parent's children left the rings in one turn |
 | [N8555](N8555-an-unknown-timer-multiplied-deadlines.md) | fixed | after an outage, a busy key followed hundreds of deadlines, and its rule was suspended |
 | [N8556](N8556-a-time-of-death-freed-nothing.md) | fixed | `--dead-since` freed no suspect of `only after` |
+| [N8557](N8557-a-short-rate-limit-stalled-its-shard.md) | fixed | a rate limit whose window is within the error bounds stalled its shard |
+| [N8558](N8558-large-rows-in-tiles-had-no-age.md) | fixed | large instances in tiles counted as under a minute old |

@@ -19,7 +19,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -44,7 +47,7 @@ class EditsAndMemoryTest {
   }
 
   @Test
-  void aNodeKeepsNoOldProgramAndNoLinesOfAVersionThatHasStopped() {
+  void aNodeKeepsNoOldProgramAndNoLinesOfAVersionThatHasStopped() throws JMException {
     shop.emit("pay", Map.of("id", "twice"));
     long beforeBytes = heapAfterEdits(10);
 
@@ -52,6 +55,7 @@ class EditsAndMemoryTest {
 
     assertThat(grownBytes / (NODES * RULES * EDITS))
         .as("bytes for each version")
+        .isPositive()
         .isLessThan(12 << 10);
     shop.emit("pay", Map.of("id", "twice"));
     rig.run(3);
@@ -121,7 +125,7 @@ class EditsAndMemoryTest {
     return apply("expect e followed by pay within " + (1000 - number) + "m", true);
   }
 
-  private long heapAfterEdits(int count) {
+  private long heapAfterEdits(int count) throws JMException {
     for (int i = 0; i < count; i++) {
       edit(programs.size());
     }
@@ -130,8 +134,27 @@ class EditsAndMemoryTest {
     assertThat(programs.stream().filter(program -> program.get() != null).count())
         .as("programs on the heap")
         .isLessThanOrEqualTo(2);
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed()
+    return liveBytes()
         - rig.cluster.hosts().stream().mapToLong(host -> host.disk().heapBytes()).sum();
+  }
+
+  /**
+   * The heap in use would include the dead space that a collection leaves in regions which are
+   * nearly full.
+   */
+  private static long liveBytes() throws JMException {
+    Object histogram =
+        ManagementFactory.getPlatformMBeanServer()
+            .invoke(
+                new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                "gcClassHistogram",
+                new Object[] {null},
+                new String[] {String[].class.getName()});
+    return Pattern.compile("(?m)^ *\\d+: +\\d+ +(\\d+) +(?!.*jdk.internal.vm.Filler)")
+        .matcher(histogram.toString())
+        .results()
+        .mapToLong(row -> Long.parseLong(row.group(1)))
+        .sum();
   }
 
   private Message apply(String body, boolean fresh) {
