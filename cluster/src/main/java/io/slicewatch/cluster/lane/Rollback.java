@@ -14,8 +14,8 @@ import java.util.function.BooleanSupplier;
  * an old disk without saying that it was one.
  *
  * <p>Those shards would skip every entry up to where they are. So the lane fills that stretch with
- * empty entries, and then logs a gap for all that the old disk lacked and the shards may have
- * skipped.
+ * empty entries. Before and after those, it logs a gap for all that the old disk lacked and the
+ * shards may have skipped.
  */
 final class Rollback {
   private static final int ENTRIES_A_TICK = 2000;
@@ -40,9 +40,11 @@ final class Rollback {
   }
 
   /** A shard asks for the log from this offset on. */
-  void subscribed(long offset) {
+  void subscribed(long offset, ClusterMap map) {
     if (offset > Math.max(shardsOffset, draft.offset())) {
       shardsOffset = offset;
+      // Other shards read what fills the log, and must have the gap before its frontier.
+      coverLostEntries(map);
       // The frontiers that the shard has seen are lost, but all were earlier than now.
       LaneFrontier old = draft.state().frontier();
       long nowNs = Math.max(old.commonNs(), services.clock().nowNs());
@@ -69,12 +71,12 @@ final class Rollback {
     }
     if (draft.offset() >= shardsOffset) {
       shardsOffset = 0;
+      awaitsShards = true;
       coverLostEntries(map);
     }
   }
 
   private void coverLostEntries(ClusterMap map) {
-    awaitsShards = true;
     List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
     long untilNs = services.clock().nowNs() + Protocol.MAX_AHEAD_NS;
     uses.lostEntries(types, termStartNs + 1);

@@ -15,7 +15,8 @@ import java.util.Map;
  * The reported mass losses of holds and captures, as when a long outage keeps a small buffer full.
  * Their drops have no keys, so a failure of any hold that was live then may be only a suspect.
  *
- * <p>A report counts only if its stretch starts and ends at drops that the clients recorded.
+ * <p>A report counts only if its stretch starts at a drop that the clients recorded. It must end at
+ * one too, or where its source's buffer got room again, since drops with no record have no times.
  */
 final class PaymentMassLosses {
   /** How long an instance of each rule can live. */
@@ -38,9 +39,13 @@ final class PaymentMassLosses {
   private final List<Piece> pieces = new ArrayList<>();
   private final Map<String, TimeSpan> holds = new HashMap<>();
   private final WidestBounds bounds;
+  private final Entry.Began began;
+  private final List<Entry.Acknowledged> acknowledgements;
 
   PaymentMassLosses(List<Entry> history, WidestBounds bounds, List<ReceivedVerdict> verdicts) {
     this.bounds = bounds;
+    began = only(Entry.Began.class, history).getFirst();
+    acknowledgements = only(Entry.Acknowledged.class, history);
     List<Sent> drops = new ArrayList<>();
     for (Sent event : only(Sent.class, history)) {
       if (isHold(event)) {
@@ -62,7 +67,7 @@ final class PaymentMassLosses {
     TimeSpan stretch = report.stretch();
     List<Sent> within =
         drops.stream().filter(drop -> bounds.around(drop.time()).overlaps(stretch)).toList();
-    if (hasDropAt(within, stretch.earliestNs()) && hasDropAt(within, stretch.latestNs())) {
+    if (hasDropAt(within, stretch.earliestNs()) && (hasDropAt(within, stretch.latestNs()) || endsWithAWait(report, within))) {
       long afterNs = within.stream().anyMatch(PaymentMassLosses::isHold) ? lifeNs : 0;
       TimeSpan doubt = new TimeSpan(stretch.earliestNs(), stretch.latestNs() + afterNs);
       pieces.add(new Piece(report, stretch, doubt));
@@ -71,6 +76,15 @@ final class PaymentMassLosses {
 
   private boolean hasDropAt(List<Sent> drops, long timeNs) {
     return drops.stream().anyMatch(drop -> bounds.around(drop.time()).contains(timeNs));
+  }
+
+  /** Whether it ends where its source got an answer, for which it waited during one of the drops. */
+  private boolean endsWithAWait(ReceivedVerdict report, List<Sent> drops) {
+    return acknowledgements.stream()
+        .filter(ack -> ack.source().equals(report.gapSource()))
+        .map(ack -> began.inClusterTime(ack.sentMs(), ack.atMs()))
+        .filter(wait -> bounds.around(TimeSpan.at(wait.latestNs())).contains(report.stretch().latestNs()))
+        .anyMatch(wait -> drops.stream().anyMatch(drop -> drop.time().overlaps(wait)));
   }
 
   private static boolean isHold(Sent event) {
