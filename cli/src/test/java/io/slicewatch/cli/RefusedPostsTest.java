@@ -331,7 +331,6 @@ class RefusedPostsTest {
   private void assertTheOthersAreUnpaid(String kind) {
     List<JsonNode> verdicts = verdictsOf(kind);
     boolean mayBeDelayed = stalls.wereSeen();
-    System.err.println("PROBE " + kind + " " + mayBeDelayed);
     assertThat(verdicts)
         .filteredOn(verdict -> !Set.of("a", "other").contains(verdict.at("/binding/id").asString()))
         .allMatch(verdict ->

@@ -204,7 +204,6 @@ class OutagesTest {
     List<Host> pair = cluster.map().log(lane).open().holders().stream().map(world::host).toList();
     Host survivor = pair.get(role);
     int lost = pair.get(1 - role).id();
-    System.err.println("PROBE " + pair.stream().map(Host::id).toList() + " voters " + cluster.map().voters() + " logs " + cluster.map().logs().stream().map(log -> log.id() + ":" + log.open().holders()).toList());
     FakeDisk.Image old = survivor.disk().image();
     emit(captures, "capture", 0, 100);
     run(diskAgeS);

@@ -7,6 +7,8 @@ import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Over 1,000 captures are lost from 20,000 to 20,100 ms, while another hold is open. */
 class PaymentMassLossesTest {
@@ -95,6 +97,21 @@ class PaymentMassLossesTest {
   void aReportThatIsWiderThanTheDropsExcusesNothing() {
     story.massLoss("settled", 1001, 20_000, 20_300);
     assertThat(broken()).contains(Promise.NO_LOST_ALERT, Promise.NO_NEEDLESS_DOUBT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "r-cramped, 19000, 20900, true",
+    "r-other, 19000, 20900, false",
+    "r-cramped, 19000, 20500, false",
+    "r-cramped, 19000, 21500, false",
+    "r-cramped, 20500, 20900, false"
+  })
+  void unlessItEndsWhereItsSourcesFullBufferWasAnsweredFor(
+      String source, long sentMs, long atMs, boolean counts) {
+    story.entries.add(new Entry.Acknowledged(source, sentMs, atMs));
+    story.massLoss("settled", 1001, 20_000, 20_900);
+    assertThat(broken().isEmpty()).isEqualTo(counts);
   }
 
   private void suspectHold(String key, long timeMs) {
