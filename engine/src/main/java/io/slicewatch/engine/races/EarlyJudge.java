@@ -96,9 +96,9 @@ public final class EarlyJudge {
       if (steps.isLarge(event, steps.met(trace), 2L * events.size() + UNSEEN) && reachNs() > 0) {
         return false;
       } else if (after.hasFailed()) {
-        // Sums from before the cut may race with this one, and are not shown.
+        // Events from before the cut may race with this one, and are not shown.
         boolean isNearCut =
-            event.errorNs() > 0
+            (event.errorNs() > 0 || (reachNs() > 0 && steps.commutation.testsTime(event.trigger())))
                 && steps.commutation.testsVariables(event.trigger())
                 && event.span().firstNs() - reachNs() <= engine.cutNs(rule);
         Margins.Ruling ruling = margins.judge(i, steps.met(trace), crossing, null);

@@ -36,12 +36,7 @@ final class FailureJudge {
 
   private record Key(int rule, Binding binding) {}
 
-  /**
-   * @param writtenByNs by index, how late the earlier events that can change the binding may have
-   *     come
-   */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Slice(List<Match> matches, Margins margins, long[] writtenByNs) {}
+  private record Slice(List<Match> matches, Margins margins) {}
 
   private final EngineCore engine;
   private final Slices slices;
@@ -177,17 +172,7 @@ final class FailureJudge {
   /** See {@link RaceFacts#writtenByNs}. */
   long writtenByNs(RuleRaces races, Binding binding, long timeNs) {
     Slice slice = slice(races, binding);
-    return slice.writtenByNs[slice.margins.firstFrom(timeNs + 1)];
-  }
-
-  private static long[] writtenByNs(Commutation commutation, List<SliceEvent> events) {
-    long[] byNs = new long[events.size() + 1];
-    byNs[0] = Long.MIN_VALUE;
-    for (int i = 0; i < events.size(); i++) {
-      boolean writes = !commutation.isObserver(events.get(i).trigger());
-      byNs[i + 1] = Math.max(byNs[i], writes ? events.get(i).span().lastNs() : Long.MIN_VALUE);
-    }
-    return byNs;
+    return slice.margins.alikeRacers().writtenByNs[slice.margins.firstFrom(timeNs + 1)];
   }
 
   private Slice slice(RuleRaces races, Binding binding) {
@@ -203,8 +188,7 @@ final class FailureJudge {
       slice =
           new Slice(
               matches,
-              new Margins(races.steps(), events),
-              writtenByNs(races.commutation(), events));
+              new Margins(races.steps(), events));
       if (matches.size() >= LONG_SLICE) {
         rememberedEvents += matches.size();
         if (rememberedEvents > MOST_REMEMBERED_EVENTS) {

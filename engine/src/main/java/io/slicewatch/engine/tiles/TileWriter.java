@@ -251,7 +251,7 @@ final class TileWriter {
     int samples = Math.max(1, SAMPLES * USUAL_SAMPLE_BYTES / mostBytes);
     int[] sampled =
         IntStream.range(0, samples)
-            .map(i -> (int) ((2L * i + 1) * order.length / (2 * samples)))
+            .map(i -> (int) ((2L * i + 1) * order.length / (2L * samples)))
             .distinct()
             .filter(
                 number -> batch.start(order[number] + 1) - batch.start(order[number]) <= mostBytes)

@@ -30,6 +30,45 @@ final class StoredTimesTest extends StampedScenarios {
         .containsExactly(kind + " " + usedMs);
   }
 
+  /** The second may truly be the last, and over 2 s after the first. */
+  @ParameterizedTest
+  @CsvSource({"2920, suspect, true", "2880, violation, true", "2920, suspect, false", "2880, violation, false"})
+  void anExactEventMayComeBeforeAStoredOne(long secondMs, String kind, boolean isForm) {
+    emit(1000, 50, "a", "attempt");
+    emit(secondMs, 50, "b", "attempt");
+    emit(secondMs + 5, 0, "c", "attempt");
+    String machine =
+        """
+        var one: int = 0  var two: int = 0
+        state start { on attempt if time - two < 2s set two = one, one = time fail "often"
+                      on attempt set two = one, one = time }
+        """;
+
+    assertThat(failures("event attempt(k: key) rule r per k { %s }".formatted(isForm ? "expect attempt at most 2 times in any 2s" : machine)))
+        .containsExactly(kind + " " + (secondMs + 5));
+  }
+
+  /** The third may truly be the second, and have ended the silence in time. */
+  @ParameterizedTest
+  @CsvSource({"6020, suspect", "6070, violation"})
+  void orAfterALaterOne(long secondMs, String kind) {
+    emit(1000, 0, "a", "beat");
+    emit(secondMs, 0, "a", "beat");
+    emit(secondMs + 1, 50, "b", "beat");
+
+    assertThat(
+            failures(
+                """
+                event beat(k: key)
+                rule r per k {
+                  var last: int = 0
+                  state start { on beat if last > 0 and time - last > 5s set last = time fail "silent"
+                                on beat set last = time }
+                }
+                """))
+        .containsExactly(kind + " " + secondMs);
+  }
+
   @ParameterizedTest
   @CsvSource({"4000, suspect", "3990, violation"})
   void whenLaterTimesAreExact(long lastMs, String kind) {

@@ -1,0 +1,72 @@
+package io.slicewatch.engine.races;
+
+import java.util.function.LongPredicate;
+
+/**
+ * Racing events that cannot be told apart are taken in the trace's order alone. So in another order
+ * one of them takes a failing event's step, at its own true time. This weighs a guard on {@code
+ * time} against those times, where they lie beyond the failing event's own bound.
+ */
+final class AlikeRacers {
+  private final ScenarioSteps steps;
+  private final Margins margins;
+
+  /** By index, how late the earlier events that can change the binding may have come. */
+  final long[] writtenByNs;
+
+  /** By index, how early those from there on may have. */
+  private final long[] writtenFromNs;
+
+  AlikeRacers(ScenarioSteps steps, Margins margins) {
+    this.steps = steps;
+    this.margins = margins;
+    int count = margins.slice.size();
+    this.writtenByNs = new long[count + 1];
+    this.writtenFromNs = new long[count + 1];
+    writtenByNs[0] = Long.MIN_VALUE;
+    writtenFromNs[count] = Long.MAX_VALUE;
+    for (int i = 0, back = count - 1; i < count; i++, back--) {
+      SliceEvent event = margins.slice.get(i);
+      SliceEvent later = margins.slice.get(back);
+      writtenByNs[i + 1] = Math.max(writtenByNs[i], steps.isObserver(event) ? Long.MIN_VALUE : event.span().lastNs());
+      writtenFromNs[back] = Math.min(writtenFromNs[back + 1], steps.isObserver(later) ? Long.MAX_VALUE : later.span().firstNs());
+    }
+  }
+
+  /**
+   * Whether an event's step fails at both ends of the time in which it may have been taken.
+   *
+   * @param errorNs how far the time since a stored one may be off, for the event itself
+   * @param failsIfShifted whether it does when its time is shifted by so much
+   */
+  boolean allFail(int index, long errorNs, LongPredicate failsIfShifted) {
+    SliceEvent event = margins.slice.get(index);
+    Span own = Span.around(event.timeNs(), event.errorNs());
+    Span any = steps.isObserver(event) ? own : new Span(Math.min(own.firstNs(), writtenFromNs[index]), Math.max(own.lastNs(), writtenByNs[index]));
+    if (!failsAtEnds(own, own, errorNs, failsIfShifted)) {
+      return false;
+    } else if (any.equals(own) || failsAtEnds(own, any, errorNs, failsIfShifted)) {
+      return true;
+    }
+    Span alike = own;
+    for (int racer : margins.unordered(index, other -> standsFor(other, event), Integer.MAX_VALUE)) {
+      Span span = margins.slice.get(racer).span();
+      long endNs = racer < index ? Math.max(own.lastNs(), span.lastNs()) : Math.min(own.firstNs(), span.firstNs());
+      alike = alike.hull(new Span(endNs, endNs));
+    }
+    return failsAtEnds(own, alike, errorNs, failsIfShifted);
+  }
+
+  private static boolean failsAtEnds(Span own, Span wider, long errorNs, LongPredicate failsIfShifted) {
+    return failsIfShifted.test(wider.firstNs() - own.firstNs() - errorNs)
+        && failsIfShifted.test(wider.lastNs() - own.lastNs() + errorNs);
+  }
+
+  private boolean standsFor(SliceEvent other, SliceEvent event) {
+    return !other.isLost()
+        && !steps.isObserver(other)
+        && (steps.commutation.isSlidingCount()
+            || steps.commutation.alwaysCommute(event.trigger(), other.trigger())
+            || steps.likeEvents.areAlike(event, other));
+  }
+}
