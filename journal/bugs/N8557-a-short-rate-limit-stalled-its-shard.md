@@ -9,7 +9,7 @@ State: fixed
 **Cause.** The form keeps the last 200 times in variables, and ends the instance 100 ms after the last. With bounds of 50 ms that timer may fire before each event, so replays followed every length of history: 335 steps and 6 ms for each event.
 A step counted as one whatever it packed, so a turn took many seconds.
 
-**Fix.** The races of this form are not replayed at all. A failure shows N + 1 events within T, and stands only if that holds by more than their bounds. Then no timer can have fired among them, and whichever came last has failed.
+**Fix.** The races of this form are not replayed at all. A failure shows N + 1 events within T, and stands only if that holds by more than their bounds. Then no timer can have fired among them, and whichever came last has failed. The first form of this gave [false violations](N8559-a-guard-on-time-ignored-alike-racers.md).
 That also makes violations of `a or b at most N times in any T`, whose large races gave only suspects. A text that has been replaced is replayed from the edit on, since its timer then decides whether it goes on. A stretch ends at that edit, so verdicts do not depend on batches.
 
 For all other rules, a turn of replays is now shorter by the number of variables.

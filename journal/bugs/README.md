@@ -909,3 +909,4 @@ read only by its author.
 | [N8556](N8556-a-time-of-death-freed-nothing.md) | fixed | `--dead-since` freed no suspect of `only after` |
 | [N8557](N8557-a-short-rate-limit-stalled-its-shard.md) | fixed | a rate limit whose window is within the error bounds stalled its shard |
 | [N8558](N8558-large-rows-in-tiles-had-no-age.md) | fixed | large instances in tiles counted as under a minute old |
+| [N8559](N8559-a-guard-on-time-ignored-alike-racers.md) | fixed | a guard on `time` ignored the bounds of racers that are alike, and gave false violations |
