@@ -21,6 +21,7 @@ Only the last was built.
 `InheritedLookups` decides from the two texts. Each new look-up needs an old one with the same events, keys and `if` of the origin, and at least its fields. Its duration may differ, unless another look-up builds on it.
 `apply` refuses any other edit of a rule with look-ups, unless it is `--fresh`, which inherits nothing.
 At first it asked that of every text that still ran, as for other hazards. A model tester found that one `--fresh` edit then had all later ones refused, for as long as the first text had an instance. It now asks only of the newest (`RefusedEditsTest.butNotOneThatOnlyAStillOlderTextLacks`).
+The same tester got an edit past it that added a key to the rule. One that adds or drops keys is now refused too.
 
 The two texts have cuts of their own. So the new one stays before the edit until the old one has passed it (`RuleVersion.limitNs`), and the old one hands over just before it first stores anything from the edit on.
 It gives only what an event at the edit could still match. What has run out but is still stored differs between twins.

@@ -14,4 +14,7 @@ Running extremes over the slice rule that out in one step if bounds are alike, s
 
 **Wrong guess.** The argument for N8557 took all bounds to be equal. Its property test passed 2,500 seeds, since it seldom put an exact event just after a vague one, near the limit.
 
-**Tests.** Three cases of `StoredTimesTest` failed before, two of them with written machines. `AlikeRacersPropertyTest` aims at that shape with ten rules, and tries every event at both ends of its bound. It passed 6,000 seeds of each.
+**A second false violation** came from an `if` that reads `time`, as in `use if time > expires at most 2 times`. The bounds then decide whether an event counts at all. Such a rule is replayed again.
+With that, which events count is the same in every truth. The n-th of them in true time lies between the extremes above, and so each violation has a true failure of its own.
+
+**Tests.** Three cases of `StoredTimesTest` failed before, two of them with written machines. `AlikeRacersPropertyTest` aims at that shape with twelve rules, drops an event in every third trace, and tries every event at both ends of its bound. It passed 6,000 seeds of each.

@@ -22,7 +22,7 @@ public final class InheritedLookups {
 
   /** Whether a key could break both texts through an event that only the old one sees. */
   public static boolean areLacking(Rule old, Rule next) {
-    return Set.copyOf(old.parameters()).equals(Set.copyOf(next.parameters()))
+    return (old.parameters().containsAll(next.parameters()) || next.parameters().containsAll(old.parameters()))
         && !next.lookups().isEmpty()
         && !arePossible(old, next);
   }

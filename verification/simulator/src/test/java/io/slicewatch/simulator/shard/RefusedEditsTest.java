@@ -74,6 +74,19 @@ class RefusedEditsTest {
   }
 
   @Test
+  void alsoIfItGivesTheRuleAnotherKey() {
+    String rules =
+        """
+        event open(session: key, user: key, most: int)
+        event use(session: key) with %s from last open by session within 1h
+        rule r per %s { state s { on use if most > 0 fail "x" } }
+        """;
+    Operator operator = found(Release.highestLevel(), rules.formatted("most", "session"));
+
+    assertThat(apply(operator, rules.formatted("user, most", "user, session"), false)).contains("the old text has not kept");
+  }
+
+  @Test
   void butNotOneThatOnlyAStillOlderTextLacks() {
     String rules =
         """
