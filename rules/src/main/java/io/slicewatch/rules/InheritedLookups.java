@@ -4,7 +4,6 @@ import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Rule;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 
 /**
  * Tells whether a rule's new text can take over what the old one has kept to look up. Without that
@@ -22,7 +21,8 @@ public final class InheritedLookups {
 
   /** Whether a key could break both texts through an event that only the old one sees. */
   public static boolean areLacking(Rule old, Rule next) {
-    return (old.parameters().containsAll(next.parameters()) || next.parameters().containsAll(old.parameters()))
+    return (old.parameters().containsAll(next.parameters())
+            || next.parameters().containsAll(old.parameters()))
         && !next.lookups().isEmpty()
         && !arePossible(old, next);
   }

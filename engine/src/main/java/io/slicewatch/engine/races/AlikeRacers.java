@@ -28,8 +28,13 @@ final class AlikeRacers {
     for (int i = 0, back = count - 1; i < count; i++, back--) {
       SliceEvent event = margins.slice.get(i);
       SliceEvent later = margins.slice.get(back);
-      writtenByNs[i + 1] = Math.max(writtenByNs[i], steps.isObserver(event) ? Long.MIN_VALUE : event.span().lastNs());
-      writtenFromNs[back] = Math.min(writtenFromNs[back + 1], steps.isObserver(later) ? Long.MAX_VALUE : later.span().firstNs());
+      writtenByNs[i + 1] =
+          Math.max(
+              writtenByNs[i], steps.isObserver(event) ? Long.MIN_VALUE : event.span().lastNs());
+      writtenFromNs[back] =
+          Math.min(
+              writtenFromNs[back + 1],
+              steps.isObserver(later) ? Long.MAX_VALUE : later.span().firstNs());
     }
   }
 
@@ -42,22 +47,32 @@ final class AlikeRacers {
   boolean allFail(int index, long errorNs, LongPredicate failsIfShifted) {
     SliceEvent event = margins.slice.get(index);
     Span own = Span.around(event.timeNs(), event.errorNs());
-    Span any = steps.isObserver(event) ? own : new Span(Math.min(own.firstNs(), writtenFromNs[index]), Math.max(own.lastNs(), writtenByNs[index]));
+    Span any =
+        steps.isObserver(event)
+            ? own
+            : new Span(
+                Math.min(own.firstNs(), writtenFromNs[index]),
+                Math.max(own.lastNs(), writtenByNs[index]));
     if (!failsAtEnds(own, own, errorNs, failsIfShifted)) {
       return false;
     } else if (any.equals(own) || failsAtEnds(own, any, errorNs, failsIfShifted)) {
       return true;
     }
     Span alike = own;
-    for (int racer : margins.unordered(index, other -> standsFor(other, event), Integer.MAX_VALUE)) {
+    for (int racer :
+        margins.unordered(index, other -> standsFor(other, event), Integer.MAX_VALUE)) {
       Span span = margins.slice.get(racer).span();
-      long endNs = racer < index ? Math.max(own.lastNs(), span.lastNs()) : Math.min(own.firstNs(), span.firstNs());
+      long endNs =
+          racer < index
+              ? Math.max(own.lastNs(), span.lastNs())
+              : Math.min(own.firstNs(), span.firstNs());
       alike = alike.hull(new Span(endNs, endNs));
     }
     return failsAtEnds(own, alike, errorNs, failsIfShifted);
   }
 
-  private static boolean failsAtEnds(Span own, Span wider, long errorNs, LongPredicate failsIfShifted) {
+  private static boolean failsAtEnds(
+      Span own, Span wider, long errorNs, LongPredicate failsIfShifted) {
     return failsIfShifted.test(wider.firstNs() - own.firstNs() - errorNs)
         && failsIfShifted.test(wider.lastNs() - own.lastNs() + errorNs);
   }

@@ -185,10 +185,7 @@ final class FailureJudge {
       List<Match> matches =
           slices.after(races, binding, slices.exactly(races.rule(), binding), Long.MIN_VALUE);
       List<SliceEvent> events = races.storedTimes().mark(binding, slices.events(matches), cutNs);
-      slice =
-          new Slice(
-              matches,
-              new Margins(races.steps(), events));
+      slice = new Slice(matches, new Margins(races.steps(), events));
       if (matches.size() >= LONG_SLICE) {
         rememberedEvents += matches.size();
         if (rememberedEvents > MOST_REMEMBERED_EVENTS) {

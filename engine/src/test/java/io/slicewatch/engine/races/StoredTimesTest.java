@@ -32,7 +32,12 @@ final class StoredTimesTest extends StampedScenarios {
 
   /** The second may truly be the last, and over 2 s after the first. */
   @ParameterizedTest
-  @CsvSource({"2920, suspect, true", "2880, violation, true", "2920, suspect, false", "2880, violation, false"})
+  @CsvSource({
+    "2920, suspect, true",
+    "2880, violation, true",
+    "2920, suspect, false",
+    "2880, violation, false"
+  })
   void anExactEventMayComeBeforeAStoredOne(long secondMs, String kind, boolean isForm) {
     emit(1000, 50, "a", "attempt");
     emit(secondMs, 50, "b", "attempt");
@@ -44,7 +49,10 @@ final class StoredTimesTest extends StampedScenarios {
                       on attempt set two = one, one = time }
         """;
 
-    assertThat(failures("event attempt(k: key) rule r per k { %s }".formatted(isForm ? "expect attempt at most 2 times in any 2s" : machine)))
+    assertThat(
+            failures(
+                "event attempt(k: key) rule r per k { %s }"
+                    .formatted(isForm ? "expect attempt at most 2 times in any 2s" : machine)))
         .containsExactly(kind + " " + (secondMs + 5));
   }
 

@@ -83,7 +83,8 @@ class RefusedEditsTest {
         """;
     Operator operator = found(Release.highestLevel(), rules.formatted("most", "session"));
 
-    assertThat(apply(operator, rules.formatted("user, most", "user, session"), false)).contains("the old text has not kept");
+    assertThat(apply(operator, rules.formatted("user, most", "user, session"), false))
+        .contains("the old text has not kept");
   }
 
   @Test
