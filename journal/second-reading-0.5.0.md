@@ -4,7 +4,7 @@ A model that wrote none of the changes read them, from 32fab7040 to 3ad403aa, be
 
 ## Looser, and not justified
 
-The first three, and `FakeDisk.warn`, have since been restored as the table says. The last is now [N7022](bugs/N7022-a-clients-first-short-wait-is-a-gap.md). **`RefusedPostsTest` has not been restored.**
+The first three, and `FakeDisk.warn`, have since been restored as the table says. The last is now [N7022](bugs/N7022-a-clients-first-short-wait-is-a-gap.md). `RefusedPostsTest` was [restored later](#checks-that-were-still-looser).
 
 | Test | What it now lets through | The smallest change that restores it |
 |---|---|---|
@@ -95,3 +95,56 @@ The reader found no fault in the shorter wait for newcomers. Its author then saw
 | `PortTest` | A new case came and went with its mechanism |
 | `FitnessReviewTest`, `BalancerTest`, `LaneLevellerTest`, `SlowNodeTest`'s old cases, `StalledClusterTest`, `TimeScanTest`, `ProtocolTest`, and the fakes | New arguments or shared helpers. No assertion changed |
 | The record check of lists of instances (the reader's own) | It owes an instance only up to the first page's `as_of`, as the manual says. It now also refuses a row from after that |
+
+## Checks that were still looser
+
+One model changed these, and another read them.
+
+| Check | Now |
+|---|---|
+| `RefusedPostsTest` | A `delayed` gap is excused only after a stall that the test saw itself. The connection that is cut follows a post without times, so such a gap would show. In a run without `shake`, no case was excused |
+| `SilentClientsTest` | It demands the manual's 4.4 s, which found [N8650](bugs/N8650-the-wait-for-a-lost-probe-overran.md). That file says why 2.4 s cannot come back |
+| `VanishingSources` | It forces a dismissal only after the 400 that says there is no such gap |
+| `SlowNodeTest` | Its one case has 6 s again, as its neighbours do. Of 20 seeds, one takes 6.55 s and the others at most 5.05 s, so a change of history may fail it by chance |
+| `UpAndNodeTest` | The exit status and the node with no map had been restored already. The cancelled drain no longer skips itself: a cancel that is taken must keep the node, and one that is refused must let the command succeed |
+| `FieldsAsSentTest` | At level 2, a gap needs another text that the line does not fit, or that has another type for the field. A number may reach a `text` only if another text has that field as a `key`. **That value is still excused**, until the level is raised |
+| `LookupsPropertyTest` | A true violation from before every late event must stand. This failed once, because the test moved two like events to one place and then took them for one. A later one may be withdrawn, since a late event's fields are not known |
+| `EditsAndMemoryTest` | **Not restored.** Its bound is still 12 KiB, about 1,000 bytes a version more than before |
+| `EditsKeepTheirPromiseTest` | Left. The edits that it skips cannot reach a cluster, and over half must be taken |
+| `LostVerdictsTest` | It looks up the voters, and overrides them first if most were lost. Today's placement does not reach that branch |
+| `OutagesTest.whatAWrongVouchLosesBlamesNobody` | It looks up what else the lost node held, and vouches for its partners. It now loses either node, which found [N8651](bugs/N8651-a-wrong-vouch-blamed-before-its-gap.md). A copy of it also passed on the lane that shares its nodes with the verdict log |
+
+That model also changed two fault tests after they had failed in CI: [the fault check's mass losses](bugs/N8652-the-fault-check-doubted-a-true-mass-loss.md), and `KafkaTest`'s [wait for a silent partition](bugs/N7102-tests-that-counted-on-a-quick-machine.md).
+The first now believes a stretch that ends when a full buffer gets room. The second excuses no verdict, but a takeover of 26 to 90 s used to fail it and no longer does.
+
+## The fixes after e1f756ab
+
+A model that wrote none of them read every change to an older test or oracle. It read the differences, and planted no bugs.
+
+### Looser, and since restored by their authors
+
+| Test | What it let through |
+|---|---|
+| `PagerDutyTest.aTroubleThatAnotherNodeHasTriggeredIsResolved` | It counted only triggers, so a repeat that resolved the trouble passed |
+| `LogFaultsPropertyTest` | Every log was written to before the check, so a line that came only after a later one passed. That write is now only for an empty log whose writer may be hidden. Otherwise it is stricter: no line may come after its promise, in twice the seeds and rounds |
+| `PartitionTest` | The cases that guessed at holes from a topic's settings went with the guess, and none had a broker that does not answer. One does now, and `KafkaFaultsTest` has a real cleaner |
+| The simulator's `SourceFaults` | A time of death could be later than the truth, by all that the host had slept |
+
+### Different, and right by the promises
+
+| Test | Why |
+|---|---|
+| The oracle's `UnsureWindows` | It demands no violation after a sum that overflows only if an event at its window's edge is inside. The clocks allow that, and the instance is then frozen. It does not ask whether the line's state can be reached, so it is a little wider than the engine |
+| `RuleHistory`, `MissJudge` and the reference interpreter | A changed rule inherits its look-ups, and the interpreter no longer copies the engine's guess. But `RuleHistory` asks the product whether a rule inherits, so only `ChangedLookupsPropertyTest` and `InheritedLookupsTest` can show a wrong "no" |
+| `EditedLookupsTest` | The old text ends sooner. The verdicts are the same, and one known bug passes |
+| `AlertmanagerTest` | Each reminder waits until the status page has been read. A new case has one that hangs |
+| `ClientRelayTest` | Its old cases wait an hour for a good reading, as the product used to. A new case has the default |
+| `EditsAndMemoryTest` | It sums live objects, and no longer dead space too. The bound is the same |
+| `FakeDisk`'s tiles | A write in place needs no room, as `TileDiskTest` shows of a real disk |
+| `BornInAStallTest` | The 2 s and the cases of lost calls belonged to a shorter wait, which was never released. Its newcomers may now take 2.5 s, which is stricter, and the one verdict is exact |
+| `TwoBorrowersTest` | It bounds the turns, and demands that both have waited at once. Its rule cannot fail, so its check for violations proves nothing: it tests progress alone |
+
+### As strict, or stricter
+
+Several cases are no longer expected to fail. `OldDismissalsTest`'s has a bound of 400, where it had 10,000. `LogFilesTest` and `PostLeasesTest` keep what is left of N7406 and N951 as new cases that are. Two seeds have lost their excuses.
+All other changes are new cases, new arguments or shared helpers.

@@ -84,7 +84,10 @@ class KafkaTest {
     children = new Children(folder);
     int port = LocalCluster.freePorts(4);
     kafka = new RealKafka(children, folder, port + 2);
-    cluster = LocalCluster.start(folder.resolve("data"), 2, port);
+    // A successor may take longer to start than a silent partition is usually waited for.
+    List<String> founding = List.of("--source-wait=10m");
+    cluster = new LocalCluster(new LocalCluster.Plan(folder.resolve("data"), 2, port, null, null, founding));
+    cluster.start();
     client = new ClusterClient(cluster.endpoints(), null);
     client.applyRules(Map.of("rules", RULES), false, false);
     try (Admin admin = kafka.admin()) {
