@@ -86,7 +86,9 @@ class KafkaTest {
     kafka = new RealKafka(children, folder, port + 2);
     // A successor may take longer to start than a silent partition is usually waited for.
     List<String> founding = List.of("--source-wait=10m");
-    cluster = new LocalCluster(new LocalCluster.Plan(folder.resolve("data"), 2, port, null, null, founding));
+    cluster =
+        new LocalCluster(
+            new LocalCluster.Plan(folder.resolve("data"), 2, port, null, null, founding));
     cluster.start();
     client = new ClusterClient(cluster.endpoints(), null);
     client.applyRules(Map.of("rules", RULES), false, false);

@@ -31,7 +31,9 @@ class LostVerdictsTest {
 
       gone.stream().map(cluster.processes()::get).forEach(Children::kill);
       List<Integer> voters =
-          status.path("nodes").valueStream()
+          status
+              .path("nodes")
+              .valueStream()
               .filter(node -> node.path("voter").asBoolean())
               .map(node -> node.path("id").asInt())
               .toList();

@@ -71,6 +71,7 @@ class RefusedPostsTest {
       """;
 
   private static final String ON_ARRIVAL = "/v1/events?on_arrival=true";
+
   /** These cases must know of every stall so far, and other cases' slow posts would go unseen. */
   private static final int BEFORE_UNTIMED_CALLS = Order.DEFAULT - 1;
 
@@ -162,7 +163,8 @@ class RefusedPostsTest {
   void aWrongParameterLeavesAGap() {
     order("parameter");
 
-    Described.Reply bad = stalls.post(second, "/v1/events?sequence=3", payment("parameter", "a", "1"));
+    Described.Reply bad =
+        stalls.post(second, "/v1/events?sequence=3", payment("parameter", "a", "1"));
 
     assertThat(bad.status()).isEqualTo(400);
     assertOnlyTheFirstIsInDoubt("parameter");
@@ -274,7 +276,8 @@ class RefusedPostsTest {
   @Order(BEFORE_UNTIMED_CALLS)
   void aConnectionThatClosesWithinAHeadLeavesNoGap() throws IOException {
     // A gap for the types that are posted without times would now cover the payments.
-    assertThat(stalls.post(first, "/v1/events", payment("cut", "other", "1")).status()).isEqualTo(200);
+    assertThat(stalls.post(first, "/v1/events", payment("cut", "other", "1")).status())
+        .isEqualTo(200);
     order("cut");
     URI node = URI.create("http://" + endpoints.getFirst());
     try (Socket socket = new Socket(node.getHost(), node.getPort())) {
@@ -305,7 +308,8 @@ class RefusedPostsTest {
     String request =
         "POST /v1/events%s HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: %d\r\n\r\n%s"
             .formatted(query, headers, body.length(), body);
-    return stalls.untilTaken(() -> answerTo(request), line -> Integer.parseInt(line.split(" ", -1)[1]));
+    return stalls.untilTaken(
+        () -> answerTo(request), line -> Integer.parseInt(line.split(" ", -1)[1]));
   }
 
   private String answerTo(String request) {
@@ -335,8 +339,9 @@ class RefusedPostsTest {
         .filteredOn(verdict -> !Set.of("a", "other").contains(verdict.at("/binding/id").asString()))
         .allMatch(verdict ->
             describe(verdict).endsWith("unpaid")
-                || (mayBeDelayed && Set.copyOf(verdict.path("gaps").findValuesAsString("cause"))
-                    .equals(Set.of("delayed"))))
+                || (mayBeDelayed
+                    && Set.copyOf(verdict.path("gaps").findValuesAsString("cause"))
+                        .equals(Set.of("delayed"))))
         .map(verdict -> verdict.at("/binding/id").asString())
         .containsOnly("b", "c");
   }

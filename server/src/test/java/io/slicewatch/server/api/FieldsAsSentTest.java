@@ -87,7 +87,9 @@ class FieldsAsSentTest {
               level < Release.THIRD_LEVEL
                   && (got.equals(GAP)
                       ? anotherReadsItOtherwise(line, texts, text)
-                      : expected.equals(GAP) && got.equals(FIVE_AS_TEXT) && isAlsoAKey(texts, text));
+                      : expected.equals(GAP)
+                          && got.equals(FIVE_AS_TEXT)
+                          && isAlsoAKey(texts, text));
           if (!isExcused) {
             assertThat(got).as("%s, for text %d of %s", line, edition, texts).isEqualTo(expected);
           }
@@ -98,7 +100,9 @@ class FieldsAsSentTest {
     assertThat(values).isGreaterThan(500);
   }
 
-  /** With no attempts, one text's misfit, or its other type for a field, may cost all their values. */
+  /**
+   * With no attempts, one text's misfit, or its other type for a field, may cost all their values.
+   */
   private static boolean anotherReadsItOtherwise(String line, List<Text> texts, Text text) {
     return texts.stream()
         .anyMatch(other ->
@@ -108,7 +112,8 @@ class FieldsAsSentTest {
 
   /** A number is then logged as that key's digits, and a key can stand for a text. */
   private static boolean isAlsoAKey(List<Text> texts, Text text) {
-    return texts.stream().anyMatch(other -> other.field.equals(text.field) && other.type.equals("key"));
+    return texts.stream()
+        .anyMatch(other -> other.field.equals(text.field) && other.type.equals("key"));
   }
 
   /** A backtest may read any declared field, though no rule in force does. */

@@ -189,7 +189,20 @@ class OutagesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 3, 0", "false, 3, 0", "true, 40, 0", "false, 40, 0", "true, 200, 0", "false, 200, 0", "true, 3, 1", "false, 3, 1", "true, 40, 1", "false, 40, 1", "true, 200, 1", "false, 200, 1"})
+  @CsvSource({
+    "true, 3, 0",
+    "false, 3, 0",
+    "true, 40, 0",
+    "false, 40, 0",
+    "true, 200, 0",
+    "false, 200, 0",
+    "true, 3, 1",
+    "false, 3, 1",
+    "true, 40, 1",
+    "false, 40, 1",
+    "true, 200, 1",
+    "false, 200, 1"
+  })
   void whatAWrongVouchLosesBlamesNobody(boolean everyNodeIsDown, int diskAgeS, int role) {
     Application captures = connect("capture");
     Application holds = connect("hold");
@@ -214,9 +227,12 @@ class OutagesTest {
         .filter(host -> host.equals(survivor) || !pair.contains(host))
         .forEach(cluster::boot);
     run(10);
-    // The controller and other logs may wait for the lost node too. The word for their disks is true.
+    // The controller and other logs may wait for the lost node too. The word for their disks is
+    // true.
     List<Integer> restarted =
-        everyNodeIsDown ? cluster.hosts().stream().map(Host::id).filter(node -> node != lost).toList() : List.of(survivor.id());
+        everyNodeIsDown
+            ? cluster.hosts().stream().map(Host::id).filter(node -> node != lost).toList()
+            : List.of(survivor.id());
     if (cluster.map().voters().contains(lost)) {
       vouchFor(restarted, cluster.map().voters());
       run(10);

@@ -67,7 +67,8 @@ final class PaymentMassLosses {
     TimeSpan stretch = report.stretch();
     List<Sent> within =
         drops.stream().filter(drop -> bounds.around(drop.time()).overlaps(stretch)).toList();
-    if (hasDropAt(within, stretch.earliestNs()) && (hasDropAt(within, stretch.latestNs()) || endsWithAWait(report, within))) {
+    if (hasDropAt(within, stretch.earliestNs())
+        && (hasDropAt(within, stretch.latestNs()) || endsWithAWait(report, within))) {
       long afterNs = within.stream().anyMatch(PaymentMassLosses::isHold) ? lifeNs : 0;
       TimeSpan doubt = new TimeSpan(stretch.earliestNs(), stretch.latestNs() + afterNs);
       pieces.add(new Piece(report, stretch, doubt));
@@ -78,12 +79,15 @@ final class PaymentMassLosses {
     return drops.stream().anyMatch(drop -> bounds.around(drop.time()).contains(timeNs));
   }
 
-  /** Whether it ends where its source got an answer, for which it waited during one of the drops. */
+  /**
+   * Whether it ends where its source got an answer, for which it waited during one of the drops.
+   */
   private boolean endsWithAWait(ReceivedVerdict report, List<Sent> drops) {
     return acknowledgements.stream()
         .filter(ack -> ack.source().equals(report.gapSource()))
         .map(ack -> began.inClusterTime(ack.sentMs(), ack.atMs()))
-        .filter(wait -> bounds.around(TimeSpan.at(wait.latestNs())).contains(report.stretch().latestNs()))
+        .filter(wait ->
+            bounds.around(TimeSpan.at(wait.latestNs())).contains(report.stretch().latestNs()))
         .anyMatch(wait -> drops.stream().anyMatch(drop -> drop.time().overlaps(wait)));
   }
 

@@ -117,7 +117,8 @@ final class VanishingSources {
     try {
       run.api.command("/v1/gaps/dismiss", Map.of("gap", gap));
     } catch (IOException refused) {
-      if (!String.valueOf(refused.getMessage()).matches("(?s).* got 400 .*there is no gap " + gap + ".*")) {
+      if (!String.valueOf(refused.getMessage())
+          .matches("(?s).* got 400 .*there is no gap " + gap + ".*")) {
         throw refused;
       }
       run.api.command("/v1/gaps/dismiss", Map.of("gap", gap, "force", true));

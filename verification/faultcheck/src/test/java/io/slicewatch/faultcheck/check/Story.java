@@ -217,7 +217,9 @@ final class Story {
             JsonMapper.shared()
                 .readTree(json("mass " + rule, "inconclusive", rule, "", "", fromMs, "late"));
     json.put("lost_events", size);
-    ((ObjectNode) json.path("gaps").path(0)).put("source", "r-cramped").put("until", Timestamps.format(untilMs * MILLISECOND));
+    ((ObjectNode) json.path("gaps").path(0))
+        .put("source", "r-cramped")
+        .put("until", Timestamps.format(untilMs * MILLISECOND));
     verdicts.put("mass " + rule, json.toString());
   }
 
