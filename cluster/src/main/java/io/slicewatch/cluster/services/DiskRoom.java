@@ -78,9 +78,9 @@ public record DiskRoom(long freeBytes, long passingBytes, long grownBytes) {
   }
 
   /**
-   * No lane is trimmed until a lost copy's replacement has its tiles, so they may borrow what a trim
-   * will free. They stay, so they stop well short of what events need after that, unless the disk
-   * has no such room anyway.
+   * No lane is trimmed until a lost copy's replacement has its tiles, so they may borrow what a
+   * trim will free. They stay, so they stop well short of what events need after that, unless the
+   * disk has no such room anyway.
    */
   public boolean takesTilesOfARepair(long bytes) {
     long forEventsBytes = freeBytes + passingBytes - EVENTS_LEAVE_BYTES;
