@@ -67,7 +67,13 @@ final class KeptLane {
             .filter(each -> completeFromNs(each) <= timeNs)
             .findFirst()
             .orElse(null);
-    if (file != null && open(new KeptReader(pages, file), file, file.firstOffset())) {
+    if (file != null && file.firstOffset() == 0 && new KeptReader(pages, file).startsTail()) {
+      // It has no head, and needs none. It starts just before the lane did.
+      replay = new LaneReplay(file.startNs() + 1);
+      reader = null;
+      nextOffset = 0;
+      return true;
+    } else if (file != null && open(new KeptReader(pages, file), file, file.firstOffset())) {
       files.remove(file);
       return true;
     }
