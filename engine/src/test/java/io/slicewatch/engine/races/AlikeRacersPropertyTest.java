@@ -77,7 +77,7 @@ final class AlikeRacersPropertyTest {
               .mapToObj(i -> atAnEnd(events.get(i), (late >>> i & 1) != 0))
               .toList();
       assertThat(Interpreter.check(rules, TraceEvent.inTraceOrder(truth), END_NS))
-          .as("seed %d: %s, of which %s are late", seed, events, Integer.toBinaryString(ends))
+          .as("seed %d: %s without %s gave %s, and %s are late", seed, events, droppedNs.keySet(), shards.verdicts, Integer.toBinaryString(ends))
           .filteredOn(Finding::isViolation)
           .hasSizeGreaterThanOrEqualTo((int) violations);
     }

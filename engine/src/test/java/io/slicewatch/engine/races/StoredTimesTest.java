@@ -9,6 +9,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A time that an instance has stored keeps its event's error bound. */
 final class StoredTimesTest extends StampedScenarios {
+  private static final String SILENCE =
+      """
+      event beat(k: key)
+      rule r per k {
+        var last: int = 0
+        state start { on beat if last > 0 and time - last > 5s set last = time fail "silent"
+                      on beat set last = time }
+      }
+      """;
+
   @ParameterizedTest
   @CsvSource({"20, 20100, suspect", "20, 21000, violation", "172800, 172800100, suspect"})
   void forADurationThatIsComputed(int seconds, long usedMs, String kind) {
@@ -56,6 +66,18 @@ final class StoredTimesTest extends StampedScenarios {
         .containsExactly(kind + " " + (secondMs + 5));
   }
 
+  /** The row has been silent for long, but the true instance only since the dropped beat. */
+  @ParameterizedTest
+  @CsvSource({"15020, suspect", "15200, violation"})
+  void aDroppedEventsBoundCountsToo(long lastMs, String kind) {
+    emit(9000, 0, "a", "beat");
+    emit(10_000, 50, "b", "beat");
+    lost();
+    emit(lastMs, 0, "a", "beat");
+
+    assertThat(failures(SILENCE)).containsExactly(kind + " " + lastMs);
+  }
+
   /** The third may truly be the second, and have ended the silence in time. */
   @ParameterizedTest
   @CsvSource({"6020, suspect", "6070, violation"})
@@ -64,16 +86,7 @@ final class StoredTimesTest extends StampedScenarios {
     emit(secondMs, 0, "a", "beat");
     emit(secondMs + 1, 50, "b", "beat");
 
-    assertThat(
-            failures(
-                """
-                event beat(k: key)
-                rule r per k {
-                  var last: int = 0
-                  state start { on beat if last > 0 and time - last > 5s set last = time fail "silent"
-                                on beat set last = time }
-                }
-                """))
+    assertThat(failures(SILENCE))
         .containsExactly(kind + " " + secondMs);
   }
 

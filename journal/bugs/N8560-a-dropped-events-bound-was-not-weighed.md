@@ -1,0 +1,15 @@
+# N8560: a guard on `time` ignored the bound of a dropped event, and gave a false violation
+
+State: fixed
+
+**Found by** `AlikeRacersPropertyTest`, at seeds 528 and 2046, once it dropped events. No cluster has shown it.
+
+**How it showed.** A rule fails if `time - last > 2s`. A beat with a bound of 50 ms is dropped, and the next comes 2.04 s after its stamp. That was a violation.
+
+**Cause.** Races weigh such a guard against the times in the row, which lacks the dropped one and so failed by far. The reasoning about drops has that time, and took it as exact. It allowed for bounds only where the row did not fail.
+
+**Fix.** Where drops have made the true instance other than the row, each failing move is tried again with the step's time off by twice the worst bound since. If that may spare it, it is a suspect.
+
+**Not used.** A suspect whenever such a rule's times are inexact, as where the row does not fail. Every long silence after a drop would then be one.
+
+**Test.** `StoredTimesTest.aDroppedEventsBoundCountsToo` failed before, and so did those seeds.
