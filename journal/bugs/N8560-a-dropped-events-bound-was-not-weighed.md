@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Races weigh such a guard against the times in the row, which lacks the dropped one and so failed by far. The reasoning about drops has that time, and took it as exact. It allowed for bounds only where the row did not fail.
 
-**Fix.** Where drops have made the true instance other than the row, each failing move is tried again with the step's time off by twice the worst bound since. If that may spare it, it is a suspect.
+**Fix.** Where drops have made the true instance other than the row, each failing move is tried again with the step's time off by the worst bound since, and by that again or by as far as a racer may lie beyond the step. Seed 579 needed the racer. If that may spare it, it is a suspect.
 
 **Not used.** A suspect whenever such a rule's times are inexact, as where the row does not fail. Every long silence after a drop would then be one.
 

@@ -62,6 +62,9 @@ public interface RaceFacts {
   /** How late the events that can change a binding, up to a time in the trace, may have come. */
   long writtenByNs(Binding binding, long timeNs);
 
+  /** How far to the other side of a time the events that can change a binding may have come. */
+  long overhangNs(Binding binding, long timeNs);
+
   /** The time of the next settlement of a race, or the end of time. */
   long nextSettlementNs();
 

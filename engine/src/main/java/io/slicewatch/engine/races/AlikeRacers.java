@@ -12,7 +12,7 @@ final class AlikeRacers {
   private final Margins margins;
 
   /** By index, how late the earlier events that can change the binding may have come. */
-  final long[] writtenByNs;
+  private final long[] writtenByNs;
 
   /** By index, how early those from there on may have. */
   private final long[] writtenFromNs;
@@ -36,6 +36,17 @@ final class AlikeRacers {
               writtenFromNs[back + 1],
               steps.isObserver(later) ? Long.MAX_VALUE : later.span().firstNs());
     }
+  }
+
+  /** See {@link io.slicewatch.engine.RaceFacts#writtenByNs}. */
+  long writtenByNs(long timeNs) {
+    return writtenByNs[margins.firstFrom(timeNs + 1)];
+  }
+
+  /** See {@link io.slicewatch.engine.RaceFacts#overhangNs}. */
+  long overhangNs(long timeNs) {
+    long fromNs = writtenFromNs[margins.firstFrom(timeNs)];
+    return Math.max(Math.max(timeNs, writtenByNs(timeNs)) - timeNs, timeNs - Math.min(timeNs, fromNs));
   }
 
   /**

@@ -169,10 +169,8 @@ final class FailureJudge {
                 && !races.commutation().isObserver(event.trigger()));
   }
 
-  /** See {@link RaceFacts#writtenByNs}. */
-  long writtenByNs(RuleRaces races, Binding binding, long timeNs) {
-    Slice slice = slice(races, binding);
-    return slice.margins.alikeRacers().writtenByNs[slice.margins.firstFrom(timeNs + 1)];
+  AlikeRacers alikeRacers(RuleRaces races, Binding binding) {
+    return slice(races, binding).margins.alikeRacers();
   }
 
   private Slice slice(RuleRaces races, Binding binding) {

@@ -96,7 +96,12 @@ final class RuleRaceFacts implements RaceFacts {
   public long writtenByNs(Binding binding, long timeNs) {
     return races == null || judge == null
         ? Long.MIN_VALUE
-        : judge.writtenByNs(races, binding, timeNs);
+        : judge.alikeRacers(races, binding).writtenByNs(timeNs);
+  }
+
+  @Override
+  public long overhangNs(Binding binding, long timeNs) {
+    return races == null || judge == null ? 0 : judge.alikeRacers(races, binding).overhangNs(timeNs);
   }
 
   @Override

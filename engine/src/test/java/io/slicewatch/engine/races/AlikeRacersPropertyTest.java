@@ -53,7 +53,7 @@ final class AlikeRacersPropertyTest {
     Program program = Program.of(rules);
 
     assertThat(
-            RandomCase.seeds(400).mapToLong(seed -> checkedViolations(rules, program, seed)).sum())
+            IntStream.concat(RandomCase.seeds(400), IntStream.of(528, 579, 2046)).mapToLong(seed -> checkedViolations(rules, program, seed)).sum())
         .isPositive();
   }
 
