@@ -89,9 +89,9 @@ final class AlikeRacers {
   }
 
   private boolean standsFor(SliceEvent other, SliceEvent event) {
-    return !other.isLost()
-        && !steps.isObserver(other)
+    return !steps.isObserver(other)
         && (steps.commutation.isSlidingCount()
+            || (other.isLost() && other.trigger() == event.trigger())
             || steps.commutation.alwaysCommute(event.trigger(), other.trigger())
             || steps.likeEvents.areAlike(event, other));
   }

@@ -41,6 +41,7 @@ final class AlikeRacersPropertyTest {
         "var p: int = 0 var q: int = 0 state s { on a if time - q < 2s set q = p, p = time fail \"x\" on a set q = p, p = time }",
         "var p: int = 0 state s { on a if p > 0 and time - p > 2s set p = time fail \"x\" on a set p = time }",
         "var p: int = 0 state s { on a if time - p < 2s set p = time fail \"x\" on a set p = time }",
+        "var p: int = 0 state s { on a set p = time -> t } state t { on a if time - p < 2s fail \"x\" }",
         "var p: int = 0 state s { on a set p = time on b if time - p > 2s fail \"x\" }",
         "var p: int = 0 state s { on a set p = time on b if time - p < 2s fail \"x\" }"
       })
@@ -53,7 +54,7 @@ final class AlikeRacersPropertyTest {
     Program program = Program.of(rules);
 
     assertThat(
-            IntStream.concat(RandomCase.seeds(400), IntStream.of(528, 579, 2046)).mapToLong(seed -> checkedViolations(rules, program, seed)).sum())
+            IntStream.concat(RandomCase.seeds(400), IntStream.of(528, 579, 2046, 2919)).mapToLong(seed -> checkedViolations(rules, program, seed)).sum())
         .isPositive();
   }
 
