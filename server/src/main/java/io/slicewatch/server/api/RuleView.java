@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.cluster.map.ShardCopy;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.shard.ShardStatus;
@@ -94,8 +95,10 @@ record RuleView(
   static Function<String, @Nullable Long> lagsMs(Survey survey) {
     LeadingCopies leading = survey.leadingCopies();
     Map<String, Long> cutsNs = new HashMap<>();
-    for (ShardStatus shard : survey.oneCopyOfEachRange()) {
-      if (!leading.trails(requireNonNull(survey.map().shard(shard.copy())))) {
+    for (ShardStatus answer : survey.oneCopyOfEachRange()) {
+      ShardCopy copy = survey.newCopyAheadOf(requireNonNull(survey.map().shard(answer.copy())));
+      ShardStatus shard = survey.shards().get(copy.id());
+      if (shard != null && !leading.trails(copy)) {
         shard.rules().forEach(rule -> cutsNs.merge(rule.rule(), rule.cutNs(), Math::min));
       }
     }

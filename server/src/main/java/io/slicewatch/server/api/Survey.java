@@ -1,5 +1,7 @@
 package io.slicewatch.server.api;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.control.ControllerStatus;
@@ -212,7 +214,20 @@ record Survey(
     Comparator<ShardCopy> byLag = Comparator.comparing(copy -> lagsMs.getOrDefault(copy.id(), 0L));
     List<ShardCopy> known =
         map.shards().stream().filter(copy -> lagsMs.containsKey(copy.id())).sorted(byLag).toList();
-    return leadingCopies().cover(known).stream().max(byLag);
+    return leadingCopies().cover(known).stream().map(this::newCopyAheadOf).max(byLag);
+  }
+
+  /** A new copy of the same range that is further, and so gives the alerts, or else this one. */
+  ShardCopy newCopyAheadOf(ShardCopy copy) {
+    ToLongFunction<ShardCopy> lagMs = each -> requireNonNullElse(lagMs(each), Long.MAX_VALUE);
+    return map.shards().stream()
+        .filter(other ->
+            !other.live()
+                && other.firstPosition() == copy.firstPosition()
+                && other.lastPosition() == copy.lastPosition()
+                && lagMs.applyAsLong(other) < lagMs.applyAsLong(copy))
+        .min(Comparator.comparingLong(lagMs))
+        .orElse(copy);
   }
 
   boolean hasEveryLane() {

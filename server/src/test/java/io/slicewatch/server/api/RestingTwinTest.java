@@ -24,6 +24,7 @@ class RestingTwinTest {
   private static final long NOW_NS = ReportedLagsTest.NOW_NS;
   private static final ShardCopy FIRST = new ShardCopy(1, 0, 0, -1, false, true, false, false);
   private static final ShardCopy SECOND = new ShardCopy(2, 1, 0, -1, false, true, false, false);
+  private static final ShardCopy NEW = new ShardCopy(3, 2, 0, -1, false, false, false, false);
 
   @Test
   void theLeadersNodeCannotStopUntilTheTwinIsLevel() {
@@ -69,6 +70,16 @@ class RestingTwinTest {
     assertThat(RuleView.lagsMs(survey).apply("r100")).isEqualTo(1000);
   }
 
+  /** It is live only once it has caught up, but publishes its verdicts before that. */
+  @Test
+  void aNewCopyThatLeadsTheOldOnesSpeaksForTheLag() {
+    Survey survey =
+        survey(Map.of(FIRST.id(), status(FIRST, 800, 810), NEW.id(), status(NEW, 200, 205)), Map.of());
+
+    assertThat(survey.slowestCopy()).contains(NEW);
+    assertThat(RuleView.lagsMs(survey).apply("r205")).isEqualTo(205_000);
+  }
+
   private static ShardStatus status(ShardCopy copy, long... secondsBehindByRule) {
     List<ShardStatus.RuleStatus> rules =
         LongStream.of(secondsBehindByRule)
@@ -109,6 +120,7 @@ class RestingTwinTest {
       map = map.with(Member.of(node, "node-" + node, "machine-" + node, 4, 1L << 30));
     }
     map = map.with(FIRST).with(SECOND);
+    map = shards.containsKey(NEW.id()) ? map.with(NEW) : map;
     return new Survey(
         new OperatorReply.NodeView(map, services, null),
         map,

@@ -131,6 +131,22 @@ class TrailingTwinTest {
     }
   }
 
+  /** One that copies every minute would otherwise never have a checkpoint, and so pin the log. */
+  @Test
+  void aNewStateDoesNotPutOffTheCheckpointThatWasDue() {
+    try (Trail trail = new Trail(ROOMY_BYTES)) {
+      trail.rig.world.network().setFilter((_, _, sent) -> sent instanceof Delivery);
+      trail.ping(300);
+      trail.untilItAsksFor(2, _ -> false);
+      trail.rig.world.network().setFilter((_, _, _) -> false);
+      trail.ping(10);
+      ShardStatus after = trail.rig.status(trail.twin);
+
+      assertThat(after.lagNs()).isGreaterThan(Duration.ofSeconds(30).toNanos());
+      assertThat(after.checkpointAgeNs()).isNotNegative();
+    }
+  }
+
   @Test
   void withNoRoomForTwoStatesItKeepsItsOwnUntilTheLeaderGivesOne() {
     try (Trail trail = new Trail(CRAMPED_BYTES)) {
