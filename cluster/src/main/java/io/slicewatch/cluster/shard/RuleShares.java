@@ -76,11 +76,12 @@ final class RuleShares {
 
   /**
    * For how long the node has been out of memory with no rule stopped or added. The time in which
-   * the copy works off what it had taken in does not count, since that may yet free the memory.
+   * its furthest rule works off what it had taken in does not count, since that may yet free the memory.
    */
   private long fullNs;
 
   private List<Integer> running = List.of();
+  private long furthestNs;
 
   /**
    * Takes stock after some time, and returns the rules to suspend, each with its reason. Of those
@@ -112,7 +113,9 @@ final class RuleShares {
       Account before = accounts.get(stats.rule());
       next.put(stats.rule(), after(before, stats, cutNs, othersNs, isBehind, elapsedNs));
     }
-    boolean hasTakenEvents = matchesIn(next) > matchesIn(accounts);
+    long furthestBeforeNs = furthestNs;
+    furthestNs = furthestFirst.isEmpty() ? 0 : engine.cutNs(furthestFirst.getFirst().index());
+    boolean hasTakenEvents = matchesIn(next) > matchesIn(accounts) && furthestNs > furthestBeforeNs;
     accounts = next;
     List<Integer> ranBefore = running;
     running = furthestFirst.stream().map(RuleVersion::index).sorted().toList();

@@ -57,19 +57,25 @@ class RuleSharesTest {
   /** What a copy has already taken in may end the burst that filled its memory. */
   @Test
   void aFullMemorySuspendsNoRuleWhileTheCopyStillHasEventsToWorkOff() {
-    assertThat(suspendedForMemory(2, 100, 100)).isEmpty();
-    assertThat(suspendedForMemory(2, 100, 164)).hasSize(1);
+    assertThat(suspendedForMemory(2, 100, 100, false)).isEmpty();
+    assertThat(suspendedForMemory(2, 100, 164, false)).hasSize(1);
+  }
+
+  /** Those of a delayed feed keep coming for as long as its delay, while all else stands still. */
+  @Test
+  void eventsOfARuleThatTrailsTheOthersDoNotPutThatOff() {
+    assertThat(suspendedForMemory(3, 100, 64, true)).hasSize(1);
   }
 
   /** It would lose all its instances, and the copy would be as full as before. */
   @Test
   @KnownBug("N8458")
   void noRuleIsSuspendedAloneForAFortiethOfTheMemory() {
-    assertThat(suspendedForMemory(40, 0, 64).size()).isNotEqualTo(1);
+    assertThat(suspendedForMemory(40, 0, 64, false).size()).isNotEqualTo(1);
   }
 
   /** Has a copy out of memory for some seconds, in the first of which it still takes events. */
-  private static Set<String> suspendedForMemory(int count, int busySeconds, int seconds) {
+  private static Set<String> suspendedForMemory(int count, int busySeconds, int seconds, boolean isOneAhead) {
     StringBuilder rules = new StringBuilder("event call(client: key)\n");
     for (int rule = 0; rule < count; rule++) {
       rules.append("rule r" + rule + " per client { expect call at most once in any 1h }\n");
@@ -81,6 +87,10 @@ class RuleSharesTest {
     RuleShares shares = new RuleShares();
     Set<String> suspended = new TreeSet<>();
     try (Engine engine = Engine.create(program, PositionRange.ALL, sources, _ -> {})) {
+      if (isOneAhead) {
+        engine.advance(BitSet.valueOf(new long[] {1}), START_NS + 90 * SECOND_NS);
+        all.clear(0);
+      }
       for (int second = 0; second <= seconds; second += 2) {
         if (second <= busySeconds) {
           engine.apply(calls(program, sources, START_NS + second), all);

@@ -31,9 +31,12 @@ class ShareOfMemoryTest {
       rule settled per id { expect hold followed by capture within 2s }
       """;
 
-  private final ShardRig rig =
-      new ShardRig(RULES, new Shape(2, 2, 1, 1, 256 << 20, Duration.ofSeconds(30)));
-  private final Application shop = rig.source("shop", "visit", "login", "hold", "capture");
+  private ShardRig rig = rigThatWaits(Duration.ofSeconds(30));
+  private Application shop = rig.source("shop", "visit", "login", "hold", "capture");
+
+  private static ShardRig rigThatWaits(Duration sourceWait) {
+    return new ShardRig(RULES, new Shape(2, 2, 1, 1, 256 << 20, sourceWait));
+  }
 
   @AfterEach
   void shutDown() {
@@ -110,6 +113,21 @@ class ShareOfMemoryTest {
     fillMemory(1000);
     budgets().forEach(budget -> budget.add(0, 1L << 30));
     rig.play(1000, 100, i -> shop.emit("capture", Map.of("id", "c" + i)));
+
+    assertThat(suspended()).containsOnlyKeys("visitors");
+    assertThat(rig.total(ShardStatus::rows)).isEqualTo(2 * 1000);
+  }
+
+  /** So it goes if lanes hold that source back, since the rule's tiles have filled the disks. */
+  @Test
+  void andThoughTheRuleWaitsForASourceShortOfItsSuspension() {
+    rig.close();
+    rig = rigThatWaits(Duration.ofMinutes(10));
+    shop = rig.source("shop", "visit", "login", "hold", "capture");
+    Host held = rig.source("held", "visit").host();
+    fillMemory(1000);
+    held.pause();
+    rig.run(130);
 
     assertThat(suspended()).containsOnlyKeys("visitors");
     assertThat(rig.total(ShardStatus::rows)).isEqualTo(2 * 1000);

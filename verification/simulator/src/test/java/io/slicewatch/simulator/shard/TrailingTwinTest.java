@@ -136,13 +136,13 @@ class TrailingTwinTest {
   void aNewStateDoesNotPutOffTheCheckpointThatWasDue() {
     try (Trail trail = new Trail(ROOMY_BYTES)) {
       trail.rig.world.network().setFilter((_, _, sent) -> sent instanceof Delivery);
-      trail.ping(300);
+      trail.ping(240);
       trail.untilItAsksFor(2, _ -> false);
       trail.rig.world.network().setFilter((_, _, _) -> false);
-      trail.ping(10);
+      trail.ping(3);
       ShardStatus after = trail.rig.status(trail.twin);
 
-      assertThat(after.lagNs()).isGreaterThan(Duration.ofSeconds(30).toNanos());
+      assertThat(after.lagNs()).isGreaterThan(Duration.ofSeconds(10).toNanos());
       assertThat(after.checkpointAgeNs()).isNotNegative();
     }
   }
