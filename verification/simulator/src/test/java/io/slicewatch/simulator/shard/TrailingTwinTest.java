@@ -139,7 +139,7 @@ class TrailingTwinTest {
       trail.ping(240);
       trail.untilItAsksFor(2, _ -> false);
       trail.rig.world.network().setFilter((_, _, _) -> false);
-      trail.ping(3);
+      trail.ping(6);
       ShardStatus after = trail.rig.status(trail.twin);
 
       assertThat(after.lagNs()).isGreaterThan(Duration.ofSeconds(10).toNanos());
