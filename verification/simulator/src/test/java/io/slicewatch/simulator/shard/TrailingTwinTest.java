@@ -138,11 +138,10 @@ class TrailingTwinTest {
       trail.rig.world.network().setFilter((_, _, sent) -> sent instanceof Delivery);
       trail.ping(240);
       trail.untilItAsksFor(2, _ -> false);
-      trail.rig.world.network().setFilter((_, _, _) -> false);
-      trail.ping(6);
+      trail.ping(10);
       ShardStatus after = trail.rig.status(trail.twin);
 
-      assertThat(after.lagNs()).isGreaterThan(Duration.ofSeconds(10).toNanos());
+      assertThat(after.events()).as("counted since it took the state").isZero();
       assertThat(after.checkpointAgeNs()).isNotNegative();
     }
   }
