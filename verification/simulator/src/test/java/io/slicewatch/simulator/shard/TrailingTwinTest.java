@@ -136,13 +136,16 @@ class TrailingTwinTest {
   void aNewStateDoesNotPutOffTheCheckpointThatWasDue() {
     try (Trail trail = new Trail(ROOMY_BYTES)) {
       trail.rig.world.network().setFilter((_, _, sent) -> sent instanceof Delivery);
-      trail.ping(240);
+      trail.ping(130);
       trail.untilItAsksFor(2, _ -> false);
+      // Events are counted from the time at which it took the state.
+      for (int second = 0; trail.rig.status(trail.twin).events() > 0; second++) {
+        assertThat(second).as("seconds of the transfer").isLessThan(60);
+        trail.ping(1);
+      }
       trail.ping(10);
-      ShardStatus after = trail.rig.status(trail.twin);
 
-      assertThat(after.events()).as("counted since it took the state").isZero();
-      assertThat(after.checkpointAgeNs()).isNotNegative();
+      assertThat(trail.rig.status(trail.twin).checkpointAgeNs()).isNotNegative();
     }
   }
 
