@@ -31,6 +31,8 @@ The trail must be over 45 s, and over twice what the last transfer took, up to t
 
 At full size a state of 500 MB takes 5.5 s, and a replay of 45 s about 7. So that case copies as it did.
 
+A new state does not restart the two minutes after which a late copy checkpoints, and a paused twin looks whether one is due. At first it did restart them, so a twin that copied every 45 s never had a checkpoint, and pinned the log. The logs of a failed fault check gave that away.
+
 ## Why no verdict can change
 
 Both states are the function of the same logs, and either may publish. Only the choice between them depends on time.

@@ -8,8 +8,10 @@ State: fixed
 
 **Cause.** The 60 s of a full memory ran while the copy worked. So whether a short burst cost a rule depended on how quick the CPU was.
 
-**Fix.** Only the time counts in which the copy takes no event. What it has taken in is bounded, so the suspension still comes if the memory stays full.
+**Fix.** Only the time counts in which the copy does not get on. What it has taken in is bounded, so the suspension still comes if the memory stays full.
 
 **Test.** `RuleSharesTest.aFullMemorySuspendsNoRuleWhileTheCopyStillHasEventsToWorkOff`, which failed without the fix. The burst of that run outlasted what was taken in, so there it would only have come later.
+
+**The first fix counted any rule's events.** A tester (a model) showed that a delayed feed then put the suspension off by its whole delay, while all else stood still. Now the furthest rule must get on too. `RuleSharesTest.eventsOfARuleThatTrailsTheOthersDoNotPutThatOff` failed before.
 
 **Cost.** Lanes push back for that much longer before a suspension.

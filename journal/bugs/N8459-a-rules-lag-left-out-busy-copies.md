@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** The lag was the least cut among the copies that had answered. A busy copy's node answers for it, but only with the cut of its furthest rule, which was used for the cluster's lag alone.
 
-**Fix.** No rule is further than the slowest leading copy, busy or not. A twin that trails is left out.
+**Fix.** No rule is further than the slowest leading copy, busy or not. A twin that trails is left out. A new copy that leads both old ones speaks for their range, since it publishes its verdicts before it is live. Without that, `status` had overstated a lag by up to 45 s, for six minutes.
 
-**Tests.** Two cases of `RestingTwinTest`. They call a new function, so they were not run without the fix.
+**Tests.** Three cases of `RestingTwinTest`. That of the new copy failed without its fix. The others call a new function, and were not run without it.
 
-**Left.** While a leader is busy, a rule that is behind the others in just that range shows their lag, and is marked `partial` only if the twin is silent too.
+**Left.** While a leader is busy, a rule that is behind the others in just that range shows their lag, and is marked `partial` only if the twin is silent too. The gauge of a rule's lag, and the pieces of a cut, still go by the old copies.

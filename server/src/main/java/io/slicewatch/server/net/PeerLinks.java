@@ -68,12 +68,12 @@ public final class PeerLinks implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerLinks.class);
   private static final long MAX_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 4;
-  private static final long MAX_QUEUED_CONTROL_BYTES = MAX_QUEUED_BYTES * 5 / 4;
+  static final long MAX_QUEUED_CONTROL_BYTES = MAX_QUEUED_BYTES * 5 / 4;
   private static final HeldBytes HALF_READ = new HeldBytes(Runtime.getRuntime().maxMemory() / 8);
 
   // A link keeps its read buffer between messages, as long as all of them together stay small.
   private static final long MAX_KEPT_BYTES = 4 << 20;
-  private static final long ALL_KEPT_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  static final long ALL_KEPT_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   private static final long LIVE_FOR_NS = 4_000_000_000L;
   private static final long WARNING_PAUSE_NS = 10_000_000_000L;
