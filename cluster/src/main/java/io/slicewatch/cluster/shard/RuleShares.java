@@ -76,7 +76,8 @@ final class RuleShares {
 
   /**
    * For how long the node has been out of memory with no rule stopped or added. The time in which
-   * its furthest rule works off what it had taken in does not count, since that may yet free the memory.
+   * its furthest rule works off what it had taken in does not count, since that may yet free the
+   * memory.
    */
   private long fullNs;
 

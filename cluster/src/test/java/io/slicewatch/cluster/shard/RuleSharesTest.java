@@ -75,7 +75,8 @@ class RuleSharesTest {
   }
 
   /** Has a copy out of memory for some seconds, in the first of which it still takes events. */
-  private static Set<String> suspendedForMemory(int count, int busySeconds, int seconds, boolean isOneAhead) {
+  private static Set<String> suspendedForMemory(
+      int count, int busySeconds, int seconds, boolean isOneAhead) {
     StringBuilder rules = new StringBuilder("event call(client: key)\n");
     for (int rule = 0; rule < count; rule++) {
       rules.append("rule r" + rule + " per client { expect call at most once in any 1h }\n");

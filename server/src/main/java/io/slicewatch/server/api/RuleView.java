@@ -1,8 +1,8 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.map.ShardCopy;
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.rules.ast.Rule;
 import java.util.Comparator;

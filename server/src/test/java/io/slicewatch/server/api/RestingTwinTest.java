@@ -74,7 +74,8 @@ class RestingTwinTest {
   @Test
   void aNewCopyThatLeadsTheOldOnesSpeaksForTheLag() {
     Survey survey =
-        survey(Map.of(FIRST.id(), status(FIRST, 800, 810), NEW.id(), status(NEW, 200, 205)), Map.of());
+        survey(
+            Map.of(FIRST.id(), status(FIRST, 800, 810), NEW.id(), status(NEW, 200, 205)), Map.of());
 
     assertThat(survey.slowestCopy()).contains(NEW);
     assertThat(RuleView.lagsMs(survey).apply("r205")).isEqualTo(205_000);
