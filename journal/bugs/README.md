@@ -792,6 +792,9 @@ read only by its author.
 | [N8617](N8617-a-rolling-restart-strands-a-trouble.md) | fixed | after a rolling restart, a trouble's alert stayed open in PagerDuty |
 | [N8618](N8618-a-new-watch-tells-that-all-is-well.md) | fixed | a leader that had just begun to watch told that all was well while a trouble lasted |
 | [N8619](N8619-a-later-log-accounts-for-an-archive.md) | fixed | a later log of the same name accounted for an archive that was never read |
+| [N8650](N8650-the-wait-for-a-lost-probe-overran.md) | fixed | after one lost probe, rules waited up to 0.2 s longer than the manual says |
+| [N8651](N8651-a-wrong-vouch-blamed-before-its-gap.md) | fixed | after a wrong vouch, a shard reported violations before it had their gap |
+| [N8652](N8652-the-fault-check-doubted-a-true-mass-loss.md) | fixed | the fault check did not believe a mass loss that ended after its last drop |
 | [N7700](N7700-retry-counts-part-of-a-record-twice.md) | fixed | an OpenTelemetry retry counted part of a record twice |
 | [N7701](N7701-live-spool-is-adopted.md) | fixed | a live Java emitter's spool was adopted once its lock was deleted |
 | [N7702](N7702-live-hosts-retires-too-much.md) | fixed | `sources retire --live-hosts` retired bridges, and sources of listed places |
@@ -887,6 +890,7 @@ read only by its author.
 | [N8458](N8458-a-rule-is-suspended-for-a-small-part-of-the-memory.md) | open | when many rules fill the memory together, one with little of it is suspended in vain |
 | [N8459](N8459-a-rules-lag-left-out-busy-copies.md) | fixed | a rule's lag left out the ranges whose copies were too busy to answer |
 | [N8460](N8460-a-damaged-backup-is-half-restored.md) | fixed | two kinds of damaged backup got a 500, and one left a cluster half restored |
+| [N8461](N8461-a-suspension-that-frees-nothing.md) | fixed | a rule that had filled the disks and the memory was suspended, and freed neither |
 | [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |

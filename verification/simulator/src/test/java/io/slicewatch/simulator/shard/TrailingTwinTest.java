@@ -131,6 +131,24 @@ class TrailingTwinTest {
     }
   }
 
+  /** One that copies every minute would otherwise never have a checkpoint, and so pin the log. */
+  @Test
+  void aNewStateDoesNotPutOffTheCheckpointThatWasDue() {
+    try (Trail trail = new Trail(ROOMY_BYTES)) {
+      trail.rig.world.network().setFilter((_, _, sent) -> sent instanceof Delivery);
+      trail.ping(130);
+      trail.untilItAsksFor(2, _ -> false);
+      // Events are counted from the time at which it took the state.
+      for (int second = 0; trail.rig.status(trail.twin).events() > 0; second++) {
+        assertThat(second).as("seconds of the transfer").isLessThan(60);
+        trail.ping(1);
+      }
+      trail.ping(10);
+
+      assertThat(trail.rig.status(trail.twin).checkpointAgeNs()).isNotNegative();
+    }
+  }
+
   @Test
   void withNoRoomForTwoStatesItKeepsItsOwnUntilTheLeaderGivesOne() {
     try (Trail trail = new Trail(CRAMPED_BYTES)) {
