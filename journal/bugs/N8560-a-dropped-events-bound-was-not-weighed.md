@@ -14,4 +14,4 @@ A dropped event can also be the [alike racer](N8559-a-guard-on-time-ignored-alik
 
 **Not used.** A suspect whenever such a rule's times are inexact, as where the row does not fail. Every long silence after a drop would then be one.
 
-**Test.** `StoredTimesTest.aDroppedEventsBoundCountsToo` failed before, and so did those seeds.
+**Test.** `StoredTimesTest.aDroppedEventsBoundCountsToo` failed before, and so did those seeds. With a drop in every trace, the property test then passed 10,000 seeds of each of thirteen rules.
