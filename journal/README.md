@@ -227,5 +227,6 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [layered-manual](layered-manual.md): A manual in three layers
 - [steady-ci](steady-ci.md): Sharing out CI's cores
 - [evidence-for-withdrawals](evidence-for-withdrawals.md): Checking that each withdrawal has evidence
+- [scripts-of-testers-run-again](scripts-of-testers-run-again.md): Three testers' scripts, run again
 - [second-reading-0.5.0](second-reading-0.5.0.md): A second reading of the tests that changed after 0.4.0
 - [leads-after-0.4.0](leads-after-0.4.0.md): What testers saw after 0.4.0, and nobody has traced

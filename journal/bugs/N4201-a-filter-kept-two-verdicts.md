@@ -10,4 +10,6 @@ saved, so this is not shown, and the odds of it are only about 1 in 1,000. A rea
 race.
 
 **Change.** The test now searches for `d-3012`, which is still only part of the key, and cannot be in an ID or a time.
-Nobody else has read that change. If it fails again, the console is at fault.
+If it fails again, the console is at fault.
+
+A second model has since read the change, and the page's searches, and found no race either. The first failure cannot be traced any more.

@@ -35,3 +35,7 @@ A post with a wrong address or parameter cannot count on arrival at all, so thos
 
 **Left.** Those three, and `KafkaFaultsTest` with its 3 s, still fail if their writer stalls for longer than they allow: a minute's allowance would add that minute to every verdict that they wait for.
 About half of the classes in `cli` have not been shaken since 0.4.0.
+
+**Seen again.** `KafkaTest.everyCommittedRecordCountsOnceThroughKillsAndRebalances` failed once at f84a0e0b, at a load of over 200 on 32 cores. About 380 rounds had only sampled suspects, and no violation was false.
+That fits a mass loss of late records, after no relay had run for longer than the source wait. Holding back the third relay for 36 s also fails it with suspects, though with other keys. The reasons had not been printed, so this is not shown.
+It passed under `shake`, and now prints them.

@@ -8,8 +8,10 @@ State: fixed
 
 **Cause.** The courier waited for that page on its own thread.
 
-**Fix.** It asks in the background, and goes by the last answer, or by Alertmanager's defaults. The longer pause after a failure is deleted, since it only spaced the waits.
+**Fix.** It asks in the background, and ends no resolved alert until the question is over. The longer pause after a failure is deleted, since it only spaced the waits.
 
-**Test.** `AlertmanagerTest.aStatusPageThatHangsHoldsUpNoAlert`.
+**What failed.** The first fix went by Alertmanager's defaults meanwhile. A model showed that with a `group_interval` of 8 minutes, a courier's first resolution then ended a 6-minute-old alert before it had paged.
 
-**Cost.** A courier's first resolved alert may end 10 s later.
+**Test.** `AlertmanagerTest.aStatusPageThatHangsHoldsUpNoAlert` and `butNoResolvedAlertEndsWhileThatPageIsAwaited`.
+
+**Cost.** A resolved alert may end 10 s later.

@@ -8,4 +8,6 @@ State: fixed
 
 **Fix.** A line is no event if that path leads into a number, or into text with nothing of an object. Text that starts like an object or holds one, and an array, may be what is left of an event, and stay gaps.
 
+**What failed.** The first fix took a string that cannot be decoded, such as one with half an emoji, for plain text, and so ignored an event with no gap. A model found that. Such a string is a gap.
+
 **Test.** `LogFilesTest.plainTextInPlaceOfTheObjectWithTheTypeIsNoEvent`.

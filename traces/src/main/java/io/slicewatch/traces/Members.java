@@ -8,6 +8,7 @@ import io.slicewatch.wire.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -388,7 +389,7 @@ final class Members {
         && Arrays.stream(parentsById[id])
             .map(parent -> memberById[parent])
             .filter(member -> member >= 0 && hasValue(member))
-            .filter(member -> kind(member) != Kind.OBJECT && kind(member) != Kind.ARRAY)
+            .filter(member -> !EnumSet.of(Kind.OBJECT, Kind.ARRAY, Kind.BROKEN).contains(kind(member)))
             .mapToObj(this::text)
             .anyMatch(text -> !text.stripLeading().startsWith("{") && !text.contains("{\""));
   }

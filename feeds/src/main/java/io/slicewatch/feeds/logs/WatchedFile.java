@@ -56,6 +56,9 @@ final class WatchedFile implements AutoCloseable {
   /** Whether another file has taken over from it. */
   boolean isRotated;
 
+  /** Whether it was its family's last to be written, and the log that was made for it is empty. */
+  boolean hasEmptySuccessor;
+
   /** Whether a batch that the cluster has taken has a mark of it. */
   boolean isMarked;
 
@@ -154,7 +157,8 @@ final class WatchedFile implements AutoCloseable {
    */
   private boolean isOpenForWriting() {
     try {
-      return pin != null && channel != null && pin.writers() == Writers.SOME;
+      Writers now = pin != null && channel != null ? pin.writers() : Writers.NONE;
+      return now == Writers.SOME || (now == Writers.UNKNOWN && hasEmptySuccessor);
     } catch (IOException cannotAsk) {
       return true;
     }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -120,6 +121,7 @@ final class WatchedFiles implements AutoCloseable {
         .forEach(
             (inode, found) -> files.computeIfAbsent(inode, _ -> new WatchedFile(found, nowNanos)));
     tellRotated();
+    tellUnreplaced();
     hold(nowNanos);
     sizes.forEach((file, size) -> {
       if (file.size < size) {
@@ -192,6 +194,24 @@ final class WatchedFiles implements AutoCloseable {
                   && (places.contains(file.family())
                       || (LogNames.isDated(file.place())
                           && file.modifiedNs < newestNs.getOrDefault(file.family(), 0L))));
+    }
+  }
+
+  /** A service that has not written to its new log may not have left the old one. */
+  private void tellUnreplaced() {
+    Set<String> empty = new HashSet<>();
+    Map<String, Long> writtenNs = new HashMap<>();
+    for (WatchedFile file : files.values()) {
+      if (file.size > 0) {
+        writtenNs.merge(file.family(), file.modifiedNs, Math::max);
+      } else if (file.isListed) {
+        empty.add(file.place());
+      }
+    }
+    for (WatchedFile file : files.values()) {
+      file.hasEmptySuccessor =
+          empty.contains(file.family())
+              && file.modifiedNs >= writtenNs.getOrDefault(file.family(), 0L);
     }
   }
 

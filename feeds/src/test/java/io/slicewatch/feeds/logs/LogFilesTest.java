@@ -77,6 +77,7 @@ class LogFilesTest {
           "GET /orders/{id} 200"         | 0
           7                              | 0
           "{\\"event\\":\\"e\\",\\"k"  | 1
+          "{\\"event\\":\\"e\\",\\"n\\":\\"\\ud83d\\"}" | 1
           [{"event":"e"}]                | 1
           """)
   void plainTextInPlaceOfTheObjectWithTheTypeIsNoEvent(String message, int relayed)

@@ -2,18 +2,24 @@ package io.slicewatch.feeds.logs;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.slicewatch.testing.KnownBug;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,6 +94,48 @@ class LogRightsTest {
       assertThat(rig.gaps).hasSize(goes ? 1 : 0).allMatch(gap -> gap.has(writtenNs));
       assertThat(rig.promisedNs).isGreaterThan(writtenNs);
     });
+  }
+
+  /** The kernel tells only root and a file's owner whether it has a writer. */
+  @ParameterizedTest
+  @CsvSource({"rm shop/a.log, true", "mv shop/a.log shop/a.log.1, rm shop/a.log.1"})
+  void anothersQuietLogIsKeptUntilItsSuccessorIsWritten(String first, String later)
+      throws Exception {
+    readsAQuietWritersLine(first + "; touch shop/a.log", later);
+  }
+
+  @Test
+  @KnownBug("N8620")
+  void soIsOneThatHasNoSuccessor() throws Exception {
+    readsAQuietWritersLine("rm shop/a.log", "true");
+  }
+
+  private void readsAQuietWritersLine(String first, String later) throws Exception {
+    assumeTrue(Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0));
+    rig.write("shop/a.log", "starting\n");
+    rig.shell("chown 65534 shop/a.log; chmod 644 shop/a.log");
+    try (OutputStream writer = Files.newOutputStream(rig.logs.resolve("shop/a.log"), APPEND)) {
+      withoutRootsRights(() -> {
+        rig.run();
+        rig.shell(first);
+        idle();
+        rig.shell(later);
+        idle();
+        writer.write(rig.event("quiet").getBytes(UTF_8));
+        rig.run();
+        rig.write("shop/a.log", rig.event("reopened"));
+        idle();
+      });
+    }
+
+    assertThat(rig.keys()).containsExactly("quiet", "reopened");
+    assertThat(rig.openFiles()).containsExactly(rig.logs.resolve("shop/a.log"));
+  }
+
+  private void idle() throws IOException {
+    rig.run();
+    rig.pass(Duration.ofMinutes(6));
+    rig.run();
   }
 
   /** Root may read anything, unless its thread has given up its capabilities. */

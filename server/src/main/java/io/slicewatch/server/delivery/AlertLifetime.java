@@ -58,10 +58,10 @@ final class AlertLifetime {
     return Math.max(LEAST_REMINDERS, remindersOfWait() + SPARE_REMINDERS);
   }
 
-  /** The age at which an alert may end. Its first reminder may have come just after it fired. */
+  /** The age at which an alert may end, and none while an answer is awaited. Its first reminder may have come just after it fired. */
   int remindersUntilNotified() {
     ask();
-    return remindersOfWait() + 2;
+    return asking.isDone() ? remindersOfWait() + 2 : Integer.MAX_VALUE;
   }
 
   private int remindersOfWait() {
@@ -76,7 +76,7 @@ final class AlertLifetime {
     }
   }
 
-  /** It does not wait, since a page that hangs must hold up no alert. The last answer stands. */
+  /** It does not wait, since a page that hangs must hold up no alert. */
   private void ask() {
     if (remindersUntilAsking > 0) {
       return;

@@ -335,6 +335,20 @@ class AlertmanagerTest {
   }
 
   @Test
+  void butNoResolvedAlertEndsWhileThatPageIsAwaited() throws Exception {
+    server.createContext("/api/v2/status", _ -> {});
+    storeAndSend(0, 1);
+    for (int reminder = 0; reminder < 40; reminder++) {
+      remind();
+    }
+
+    receiver.ended(CourierTest.resolutionOf(CourierTest.violation(0)));
+    receiver.remind();
+
+    assertThat(resolved).isEmpty();
+  }
+
+  @Test
   void theNextCourierDoesNotFireWhatIsOver() throws Exception {
     storeAndSend(0, 4);
     List<Verdict> endings =

@@ -1,0 +1,31 @@
+# Three testers' scripts, run again
+
+The testers of 0.4.0, which are models, left scripts that assert the right behaviour on real processes. Each has a control without its trigger.
+Those of three testers were run at e1f756ab, once each and one at a time, on three cores that other tests shared.
+
+| The tester had | Cases | Passed | Controls that passed |
+|---|---|---|---|
+| Log files | 13 | 13 | 13 |
+| A ride-hailing back end | 16 | 12 | 16 |
+| Senders and receivers | 25 | 24 | 24 |
+
+| Failed | Cause | At 35c6abf4 |
+|---|---|---|
+| The manual's request for the rest of a group of endings | [N8616](bugs/N8616-the-console-and-inspect-mislead.md) | Passes |
+| `inspect` with an old text, an overflow, and `--all` with a key: three cases | The same | They pass |
+| 300 resolved alerts go on firing in Alertmanager, and its control | The script's. Since [N7604](bugs/N7604-alertmanager-misses-endings.md) a resolved alert fires until it has surely paged, which another script demands. This one's mock has no status page, so that takes 5 minutes, and it waits 27 s | A copy whose mock states a `group_interval` of 1 s passes, with the same assertion. Nobody else has read that change |
+
+At 35c6abf4 the first scripts of N8605 to N8608, N8611 to N8615 and N8617 passed too, without their controls. So did four of the older ones that bear on the log agent and on endings.
+
+## Narrow cases that stay
+
+An earlier list had the losses and wrong answers that stood only under "Left". These are the feeds' and receivers', read against today's code.
+
+| Case | Now |
+|---|---|
+| A log comes and goes while the agent is down | A gap, unless another change explains its folder's time: [N8601](bugs/N8601-a-log-comes-and-goes-while-the-agent-is-down.md) |
+| Compaction that was turned off again, with transactions | Fixed: [V9](bugs/V9-kafka-promises-too-much.md) |
+| A lost copy of kept events | Fixed: [N8610](bugs/N8610-a-lost-copy-of-kept-events-is-never-made-again.md) |
+| Repeats through two gateways, or from beyond the window, and Debezium off the recipe | Their files have fixes, or say why two runs cannot be told apart. They were read, and not run again |
+| A lane fails over while Kafka is read again after a restore ([N290](bugs/N290-restored-vouch-still-withdraws.md)) | Not tried |
+| A deleted log whose writer the kernel will not tell of, as for an agent that is neither root nor the file's owner | Fixed if a new log is made in its place: [N8620](bugs/N8620-a-quiet-writer-of-a-deleted-log.md) |
