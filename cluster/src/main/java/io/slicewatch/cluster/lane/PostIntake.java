@@ -488,7 +488,7 @@ final class PostIntake {
         trouble.clientWasHeld(typesOfClient(post, known), heldSinceNs, heldSinceNs, nowNs);
       }
     }
-    if (trouble.covers(earliestNs)) {
+    if (trouble.covers(types, earliestNs)) {
       // The gap stands for the wait, so the bound need not.
       earliestNs = Math.max(earliestNs, Math.max(latestOpenNs, firstNs - arrival.errorNs()));
     }

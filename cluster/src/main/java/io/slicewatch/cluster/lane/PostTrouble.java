@@ -216,6 +216,13 @@ final class PostTrouble {
     return draft.state().postGap().covers(types.all(), sinceNs, clock.nowNs());
   }
 
+  /** The same for some types, whose gap begins earlier by their senders' delay. */
+  boolean covers(Collection<String> some, long sinceNs) {
+    long fromNs = draft.state().postGap().fromNs();
+    long roomNs = some.stream().mapToLong(type -> types.delayNsSince(type, fromNs)).min().orElse(0);
+    return covers(sinceNs + roomNs);
+  }
+
   /**
    * A gap is logged ahead of the clock. Once it may have been dismissed, it must not stand for
    * trouble that comes later. Dismissing all gaps also answers for the retries that are still due.

@@ -68,4 +68,10 @@ final class PostedTypes {
     Note.SenderDelay last = draft.state().senderDelays().get(type);
     return last == null ? 0 : last.delayNs();
   }
+
+  /** The same, or 0 unless it is known to have been in force ever since that time. */
+  long delayNsSince(String type, long sinceNs) {
+    Note.SenderDelay last = draft.state().senderDelays().get(type);
+    return last == null || last.atNs() >= sinceNs ? 0 : last.delayNs();
+  }
 }

@@ -8,11 +8,13 @@ import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.lane.Poster;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client says how long it has kept a post's events. That puts only its own in doubt. */
@@ -88,6 +90,49 @@ class StatedWaitsTest extends LeaseScenario {
     run(7000);
 
     assertThat(subscriber.verdicts()).isEmpty();
+  }
+
+  /** The post lies in its node's socket for the whole pause. */
+  @ParameterizedTest
+  @CsvSource({"150, 1500", "450, 1500", "150, 3000", "900, 1500"})
+  void norIsItLateBesideThePauseOfItsNode(int waitedMs, int pausedMs) {
+    waited(troubled, event("charge", "b"), 1);
+    for (int i = 0; i < 8; i++) {
+      run(12_013);
+      waited(troubled, event("charge", "before" + i), waitedMs);
+      long arrivedNs = world.host(troubled).monotonicNs();
+      world.host(troubled).pause();
+      run(pausedMs);
+      world.host(troubled).resume();
+      long readNs = world.host(troubled).monotonicNs();
+      var held = new PostDesk.Submit(event("charge", "k" + i), false, false, arrivedNs, readNs);
+      operator.ask(PostDesk.address(troubled), held.from(waitOf(waitedMs)), _ -> {});
+    }
+    run(12_000);
+
+    assertThat(subscriber.verdicts())
+        .flatMap(Verdict::gaps)
+        .isNotEmpty()
+        .allMatch(gap -> gap.cause().equals("delayed"));
+  }
+
+  /** The gap of the pause was logged before any wait was stated, so it has no room for one. */
+  @Test
+  void butAFirstOneKeepsItsBoundIfItBeganBeforeThatGap() {
+    long deadlineNs = world.trueTimeNs() + Duration.ofSeconds(5).toNanos();
+    post(healthy, "hold", "a");
+    world.runFor(Duration.ofNanos(deadlineNs - world.trueTimeNs()).plusMillis(200));
+    post(troubled, "charge", "b");
+    long arrivedNs = world.host(troubled).monotonicNs();
+    world.host(troubled).pause();
+    run(1400);
+    waited(healthy, event("capture", "b"), 1);
+    world.host(troubled).resume();
+    long readNs = world.host(troubled).monotonicNs();
+    var held = new PostDesk.Submit(event("capture", "a"), false, false, arrivedNs, readNs);
+    operator.ask(PostDesk.address(troubled), held.from(waitOf(250)), _ -> {});
+
+    assertOnlyAPlantedViolationStands();
   }
 
   @Test
