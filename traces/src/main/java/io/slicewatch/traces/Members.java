@@ -389,7 +389,8 @@ final class Members {
         && Arrays.stream(parentsById[id])
             .map(parent -> memberById[parent])
             .filter(member -> member >= 0 && hasValue(member))
-            .filter(member -> !EnumSet.of(Kind.OBJECT, Kind.ARRAY, Kind.BROKEN).contains(kind(member)))
+            .filter(
+                member -> !EnumSet.of(Kind.OBJECT, Kind.ARRAY, Kind.BROKEN).contains(kind(member)))
             .mapToObj(this::text)
             .anyMatch(text -> !text.stripLeading().startsWith("{") && !text.contains("{\""));
   }

@@ -58,7 +58,10 @@ final class AlertLifetime {
     return Math.max(LEAST_REMINDERS, remindersOfWait() + SPARE_REMINDERS);
   }
 
-  /** The age at which an alert may end, and none while an answer is awaited. Its first reminder may have come just after it fired. */
+  /**
+   * The age at which an alert may end, and none while an answer is awaited. Its first reminder may
+   * have come just after it fired.
+   */
   int remindersUntilNotified() {
     ask();
     return asking.isDone() ? remindersOfWait() + 2 : Integer.MAX_VALUE;
