@@ -754,6 +754,7 @@ read only by its author.
 | [N8505](N8505-a-cold-nodes-first-post-is-late.md) | partly fixed | a type's first post on a cold node was partly late |
 | [N8506](N8506-a-prompt-repeat-is-taken-for-an-overtaken-post.md) | fixed | a repeat of a post with a tag from the future made a `delayed` gap, with no fault |
 | [N8507](N8507-a-dead-scripts-watch-dies-with-it.md) | fixed | events of a Python or Node process that was killed in a stall became `clock` gaps |
+| [N8508](N8508-a-short-wait-was-late-beside-a-pause.md) | fixed | a short stated wait was `late` beside its node's pause |
 | [N7501](N7501-node-behind-on-rules-refuses.md) | fixed | a node that was behind on the rules refused a right post, with no gap |
 | [N7502](N7502-drain-blinds-posted-types.md) | fixed | a planned drain was a gap of 17 s for posted types |
 | [N7503](N7503-stuttering-node-stops-posted-rules.md) | fixed | one node that kept stalling stopped every rule on a posted type |
@@ -792,6 +793,7 @@ read only by its author.
 | [N8617](N8617-a-rolling-restart-strands-a-trouble.md) | fixed | after a rolling restart, a trouble's alert stayed open in PagerDuty |
 | [N8618](N8618-a-new-watch-tells-that-all-is-well.md) | fixed | a leader that had just begun to watch told that all was well while a trouble lasted |
 | [N8619](N8619-a-later-log-accounts-for-an-archive.md) | fixed | a later log of the same name accounted for an archive that was never read |
+| [N8620](N8620-a-quiet-writer-of-a-deleted-log.md) | partly fixed | an agent that may not ask for a file's writers let go of a quiet service's old log |
 | [N8650](N8650-the-wait-for-a-lost-probe-overran.md) | fixed | after one lost probe, rules waited up to 0.2 s longer than the manual says |
 | [N8651](N8651-a-wrong-vouch-blamed-before-its-gap.md) | fixed | after a wrong vouch, a shard reported violations before it had their gap |
 | [N8652](N8652-the-fault-check-doubted-a-true-mass-loss.md) | fixed | the fault check did not believe a mass loss that ended after its last drop |
