@@ -1,8 +1,7 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Times;
-
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.IntervalEvaluator.Branches;
 import io.slicewatch.engine.gaps.IntervalEvaluator.Facts;
 import io.slicewatch.rules.ast.Deadline;
@@ -103,9 +102,11 @@ record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeN
 
   /** Whether a move of this step that fails would do so if the step's time were off by so much. */
   boolean failsDespite(long errorNs, Move failing) {
-    Value times = Value.between(Times.plus(timeNs.low(), -errorNs), Times.plus(timeNs.high(), errorNs));
+    Value times =
+        Value.between(Times.plus(timeNs.low(), -errorNs), Times.plus(timeNs.high(), errorNs));
     List<Move> moves = new ArrayList<>();
-    new Step(shape, trigger, fields, times, count).moveLive(new World(failing.from(), failing.before(), World.NO_DEADLINE, null), moves);
+    new Step(shape, trigger, fields, times, count)
+        .moveLive(new World(failing.from(), failing.before(), World.NO_DEADLINE, null), moves);
     return moves.stream().allMatch(Move::fails);
   }
 

@@ -46,7 +46,8 @@ final class AlikeRacers {
   /** See {@link io.slicewatch.engine.RaceFacts#overhangNs}. */
   long overhangNs(long timeNs) {
     long fromNs = writtenFromNs[margins.firstFrom(timeNs)];
-    return Math.max(Math.max(timeNs, writtenByNs(timeNs)) - timeNs, timeNs - Math.min(timeNs, fromNs));
+    return Math.max(
+        Math.max(timeNs, writtenByNs(timeNs)) - timeNs, timeNs - Math.min(timeNs, fromNs));
   }
 
   /**

@@ -101,7 +101,9 @@ final class RuleRaceFacts implements RaceFacts {
 
   @Override
   public long overhangNs(Binding binding, long timeNs) {
-    return races == null || judge == null ? 0 : judge.alikeRacers(races, binding).overhangNs(timeNs);
+    return races == null || judge == null
+        ? 0
+        : judge.alikeRacers(races, binding).overhangNs(timeNs);
   }
 
   @Override

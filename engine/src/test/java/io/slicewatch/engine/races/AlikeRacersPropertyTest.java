@@ -54,7 +54,9 @@ final class AlikeRacersPropertyTest {
     Program program = Program.of(rules);
 
     assertThat(
-            IntStream.concat(RandomCase.seeds(400), IntStream.of(528, 579, 2046, 2919)).mapToLong(seed -> checkedViolations(rules, program, seed)).sum())
+            IntStream.concat(RandomCase.seeds(400), IntStream.of(528, 579, 2046, 2919))
+                .mapToLong(seed -> checkedViolations(rules, program, seed))
+                .sum())
         .isPositive();
   }
 
@@ -78,7 +80,9 @@ final class AlikeRacersPropertyTest {
               .mapToObj(i -> atAnEnd(events.get(i), (late >>> i & 1) != 0))
               .toList();
       assertThat(Interpreter.check(rules, TraceEvent.inTraceOrder(truth), END_NS))
-          .as("seed %d: %s without %s gave %s, and %s are late", seed, events, droppedNs.keySet(), shards.verdicts, Integer.toBinaryString(ends))
+          .as(
+              "seed %d: %s without %s gave %s, and %s are late",
+              seed, events, droppedNs.keySet(), shards.verdicts, Integer.toBinaryString(ends))
           .filteredOn(Finding::isViolation)
           .hasSizeGreaterThanOrEqualTo((int) violations);
     }

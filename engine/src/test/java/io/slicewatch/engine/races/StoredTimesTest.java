@@ -86,8 +86,7 @@ final class StoredTimesTest extends StampedScenarios {
     emit(secondMs, 0, "a", "beat");
     emit(secondMs + 1, 50, "b", "beat");
 
-    assertThat(failures(SILENCE))
-        .containsExactly(kind + " " + secondMs);
+    assertThat(failures(SILENCE)).containsExactly(kind + " " + secondMs);
   }
 
   @ParameterizedTest
