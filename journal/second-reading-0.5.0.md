@@ -102,20 +102,20 @@ One model changed these, and another read them.
 
 | Check | Now |
 |---|---|
-| `RefusedPostsTest` | A `delayed` gap is excused only after a stall that the test saw itself. The connection that is cut follows a post without times, so such a gap would show. In a run without `shake`, no case was excused |
+| `RefusedPostsTest` | A `delayed` gap is excused only after a stall that the test saw itself. The connection that is cut follows a post without times, so such a gap would show. In a run without `shake`, no case was excused, and a planted gap failed it |
 | `SilentClientsTest` | It demands the manual's 4.4 s, which found [N8650](bugs/N8650-the-wait-for-a-lost-probe-overran.md). That file says why 2.4 s cannot come back |
 | `VanishingSources` | It forces a dismissal only after the 400 that says there is no such gap |
 | `SlowNodeTest` | Its one case has 6 s again, as its neighbours do. Of 20 seeds, one takes 6.55 s and the others at most 5.05 s, so a change of history may fail it by chance |
 | `UpAndNodeTest` | The exit status and the node with no map had been restored already. The cancelled drain no longer skips itself: a cancel that is taken must keep the node, and one that is refused must let the command succeed |
 | `FieldsAsSentTest` | At level 2, a gap needs another text that the line does not fit, or that has another type for the field. A number may reach a `text` only if another text has that field as a `key`. **That value is still excused**, until the level is raised |
 | `LookupsPropertyTest` | A true violation from before every late event must stand. This failed once, because the test moved two like events to one place and then took them for one. A later one may be withdrawn, since a late event's fields are not known |
-| `EditsAndMemoryTest` | **Not restored.** Its bound is still 12 KiB, about 1,000 bytes a version more than before |
+| `EditsAndMemoryTest` | **Not restored.** Its bound is still 12 KiB, about 1,000 bytes a version more than before. Three runs in one JVM measured 11,876, 11,221 and 10,960, so the product would fail the old one |
 | `EditsKeepTheirPromiseTest` | Left. The edits that it skips cannot reach a cluster, and over half must be taken |
-| `LostVerdictsTest` | It looks up the voters, and overrides them first if most were lost. Today's placement does not reach that branch |
+| `LostVerdictsTest` | It looks up the voters, and overrides them first if most were lost. Five nodes do not reach that branch today. A copy with four did, and passed |
 | `OutagesTest.whatAWrongVouchLosesBlamesNobody` | It looks up what else the lost node held, and vouches for its partners. It now loses either node, which found [N8651](bugs/N8651-a-wrong-vouch-blamed-before-its-gap.md). A copy of it also passed on the lane that shares its nodes with the verdict log |
 
 That model also changed two fault tests after they had failed in CI: [the fault check's mass losses](bugs/N8652-the-fault-check-doubted-a-true-mass-loss.md), and `KafkaTest`'s [wait for a silent partition](bugs/N7102-tests-that-counted-on-a-quick-machine.md).
-The first now believes a stretch that ends when a full buffer gets room. The second excuses no verdict, but a takeover of 26 to 90 s used to fail it and no longer does.
+The first now believes a stretch that ends when a full buffer gets room. The second at first let a takeover of 26 to 90 s pass, which its reader refused. It now demands those 26 s of each takeover, and leaves out only the last command's start, up to its "ready".
 
 ## The fixes after e1f756ab
 
@@ -136,6 +136,8 @@ A model that wrote none of them read every change to an older test or oracle. It
 |---|---|
 | The oracle's `UnsureWindows` | It demands no violation after a sum that overflows only if an event at its window's edge is inside. The clocks allow that, and the instance is then frozen. It does not ask whether the line's state can be reached, so it is a little wider than the engine |
 | `RuleHistory`, `MissJudge` and the reference interpreter | A changed rule inherits its look-ups, and the interpreter no longer copies the engine's guess. But `RuleHistory` asks the product whether a rule inherits, so only `ChangedLookupsPropertyTest` and `InheritedLookupsTest` can show a wrong "no" |
+| The simulator's proxy | It repeats the posts of numbered clients that state waits again, and allows the documented gap only where the client's last taken post is a second old |
+| The record check of resolutions | It allows one identical copy for each violation that was stored after its resolution, as the manual says. It does not demand that copy |
 | `EditedLookupsTest` | The old text ends sooner. The verdicts are the same, and one known bug passes |
 | `AlertmanagerTest` | Each reminder waits until the status page has been read. A new case has one that hangs |
 | `ClientRelayTest` | Its old cases wait an hour for a good reading, as the product used to. A new case has the default |

@@ -2,6 +2,7 @@ package io.slicewatch.cli;
 
 import static io.slicewatch.cli.Processes.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeout;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -73,6 +74,9 @@ class KafkaTest {
 
   private static final String MAX_DELAY = "--max-delay=" + DELAY.toSeconds() + "s";
 
+  /** With a delay of 4 s, a longer one is a gap by default. A process's start is not counted. */
+  private static final Duration TAKEOVER = Duration.ofSeconds(26);
+
   @TempDir static Path folder;
   private static Children children;
   private static RealKafka kafka;
@@ -118,12 +122,16 @@ class KafkaTest {
     CompletableFuture<Integer> producing =
         CompletableFuture.supplyAsync(() -> produce(enough), Thread::startVirtualThread);
     Process second = ready(command);
-    Children.kill(first);
-    children.awaitOutput(second, "ready: relaying 4 of");
+    assertTimeout(TAKEOVER, () -> {
+      Children.kill(first);
+      children.awaitOutput(second, "ready: relaying 4 of");
+    });
     second.destroy();
     second.onExit().join();
     Process third = ready(command);
     enough.set(true);
+    assertTimeout(TAKEOVER, () ->
+        IntStream.rangeClosed(0, COUNTERS).forEach(partition -> eventually(() -> stateOf("pay-" + partition), "on_time"::equals)));
     int rounds = producing.join();
 
     List<String> expected = new ArrayList<>();
