@@ -226,6 +226,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [one-harness](one-harness.md): One harness for tests, and a shorter CI
 - [layered-manual](layered-manual.md): A manual in three layers
 - [steady-ci](steady-ci.md): Sharing out CI's cores
+- [shaken-tests](shaken-tests.md): Tests under `shake`, before 0.5.0
 - [evidence-for-withdrawals](evidence-for-withdrawals.md): Checking that each withdrawal has evidence
 - [scripts-of-testers-run-again](scripts-of-testers-run-again.md): Three testers' scripts, run again
 - [second-reading-0.5.0](second-reading-0.5.0.md): A second reading of the tests that changed after 0.4.0

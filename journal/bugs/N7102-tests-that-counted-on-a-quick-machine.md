@@ -22,7 +22,7 @@ State: partly fixed
 | `RepairedFoldersTest`, `OldDataFoldersTest` | They write each node's memory of the time, and read the uptime, the monotonic clock and the wall clock one after another. After a stall between those, the cluster guessed its time, which below level 3 is a gap for every timer. A pause of 0.3 s there gave exactly CI's failure | The clocks are read at one moment. The second also waits for a verdict with a binding |
 | `KafkaFaultsTest` | A frozen broker's case had 3 s to spare, and the others slept for the shards | Kafka never gives that broker up. Letting the case wait longer hid its own bug, so it keeps its 9 s. The others use `awaitJudged` |
 | `KafkaTest`, `OtlpTest`, `DebeziumTest` | A record had to be written within 4 or 2 s | They allow 15, 15 and 10 s, and the faults that must outlast that are longer too. Kafka's takeover cannot be made longer, so it keeps 4 s |
-| `KafkaTest`, again | Its last command had to start and join its group within the 30 s that a silent partition is waited for. In CI at a load of 246 there were gaps, then suspects, and then every record was late. That run did not print its gaps' causes, but a pause of 28 s before that start gave the same sequence, as `silent` and `late` | They are waited for 10 minutes, and it passes with that pause |
+| `KafkaTest`, again | Its last command had to start and join its group within the 30 s that a silent partition is waited for. In CI at a load of 246 there were gaps, then suspects, and then every record was late. That run did not print its gaps' causes, but a pause of 28 s before that start gave the same sequence, as `silent` and `late` | They are waited for 10 minutes, which passed with that pause. The test times each takeover itself |
 | `ConsoleDoubtTest` | A page had to load within the 30 s that a silent source is waited for | It is waited for 10 minutes |
 
 **What failed.** For `RepairedFoldersTest`, the guess that posts had been delayed, and five runs under `shake`, which never met that moment.
@@ -30,12 +30,12 @@ State: partly fixed
 Posting only the accepted events of `RefusedPostsTest` on arrival. A refused post that meets backpressure makes its type a posted one too.
 A post with a wrong address or parameter cannot count on arrival at all. So those cases allow a `delayed` gap, but only if `Stalls`, which keeps posting to every node, has met a refusal or an answer of over 0.4 s. `PostedTimesTest.aRefusedPostIsAGapForItsKeysAlone` demands no doubt in the simulator.
 
-**Test.** The changed classes pass under `shake`. Of `KafkaFaultsTest` and the two on old folders, only some cases were run so.
+**Test.** Every class that had failed [passes under `shake`](../shaken-tests.md). Of the two on old folders, only some cases were run so.
 
 **Cost.** The Kafka, Debezium and OTLP tests wait some minutes longer in all.
 
 **Left.** Those three, and `KafkaFaultsTest` with its 3 s, still fail if their writer stalls for longer than they allow: a minute's allowance would add that minute to every verdict that they wait for.
-About half of the classes in `cli` have not been shaken since 0.4.0.
+`KafkaFaultsTest` also needs a stopped command's successor within the usual 30 s. About ten classes in `cli` have [not been shaken](../shaken-tests.md#not-shaken) since 0.4.0.
 
 **Seen again.** `KafkaTest.everyCommittedRecordCountsOnceThroughKillsAndRebalances` failed once at f84a0e0b, at a load of over 200 on 32 cores. About 380 rounds had only sampled suspects, and no violation was false.
 That fits a mass loss of late records, after no relay had run for longer than the source wait. Holding back the third relay for 36 s also fails it with suspects, though with other keys. The reasons had not been printed, so this is not shown.
