@@ -122,16 +122,22 @@ class KafkaTest {
     CompletableFuture<Integer> producing =
         CompletableFuture.supplyAsync(() -> produce(enough), Thread::startVirtualThread);
     Process second = ready(command);
-    assertTimeout(TAKEOVER, () -> {
-      Children.kill(first);
-      children.awaitOutput(second, "ready: relaying 4 of");
-    });
+    assertTimeout(
+        TAKEOVER,
+        () -> {
+          Children.kill(first);
+          children.awaitOutput(second, "ready: relaying 4 of");
+        });
     second.destroy();
     second.onExit().join();
     Process third = ready(command);
     enough.set(true);
-    assertTimeout(TAKEOVER, () ->
-        IntStream.rangeClosed(0, COUNTERS).forEach(partition -> eventually(() -> stateOf("pay-" + partition), "on_time"::equals)));
+    assertTimeout(
+        TAKEOVER,
+        () ->
+            IntStream.rangeClosed(0, COUNTERS)
+                .forEach(
+                    partition -> eventually(() -> stateOf("pay-" + partition), "on_time"::equals)));
     int rounds = producing.join();
 
     List<String> expected = new ArrayList<>();
