@@ -1,6 +1,6 @@
 # N8506: a repeat of a post with a tag from the future made a `delayed` gap, with no fault
 
-State: fixed
+State: partly fixed
 
 **Found by** seeds 15000850047, 15000850081 and 15000850114 at 8974a8a6, three of 120. Each broke `NO_NEEDLESS_DOUBT` before its first fault.
 
@@ -17,5 +17,8 @@ A causal tag had lifted the post into the future, so "now" counted. That include
 |---|---|
 | The lane makes the gap itself | It also sees a node's own resends, whose answers nobody reads |
 | Allow one more tick for a lifted post | A post that was truly overtaken by 150 ms would have no gap |
+
+**Left.** Below level 4 the gap is still made, since 0.4.0 does not know the answer. Seed 15000850114 meets the repeat before it is raised to level 4, and still fails at fe52222f. With the check of the level taken out, it passes.
+Seed 15000850081 passes, and 15000850047 now fails of [N8509](N8509-an-open-match-that-the-oracle-does-not-allow.md).
 
 **Test.** `OvertakenPostsTest`. Its first case failed before, and its second must still be a gap.
