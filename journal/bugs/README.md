@@ -752,8 +752,10 @@ read only by its author.
 | [N8503](N8503-a-lapse-voids-the-watch-for-slews.md) | fixed | sources that died in an outage became `clock` gaps, if their adopter once stood still |
 | [N8504](N8504-a-lost-lock-in-another-namespace.md) | fixed | a live Java process in another container was adopted once it had read its own lock |
 | [N8505](N8505-a-cold-nodes-first-post-is-late.md) | partly fixed | a type's first post on a cold node was partly late |
-| [N8506](N8506-a-prompt-repeat-is-taken-for-an-overtaken-post.md) | fixed | a repeat of a post with a tag from the future made a `delayed` gap, with no fault |
+| [N8506](N8506-a-prompt-repeat-is-taken-for-an-overtaken-post.md) | partly fixed | a repeat of a post with a tag from the future made a `delayed` gap, with no fault |
 | [N8507](N8507-a-dead-scripts-watch-dies-with-it.md) | fixed | events of a Python or Node process that was killed in a stall became `clock` gaps |
+| [N8508](N8508-a-short-wait-was-late-beside-a-pause.md) | fixed | a short stated wait was `late` beside its node's pause |
+| [N8509](N8509-an-open-match-that-the-oracle-does-not-allow.md) | open | a look-up reports an open match that the oracle does not allow |
 | [N7501](N7501-node-behind-on-rules-refuses.md) | fixed | a node that was behind on the rules refused a right post, with no gap |
 | [N7502](N7502-drain-blinds-posted-types.md) | fixed | a planned drain was a gap of 17 s for posted types |
 | [N7503](N7503-stuttering-node-stops-posted-rules.md) | fixed | one node that kept stalling stopped every rule on a posted type |
@@ -792,6 +794,7 @@ read only by its author.
 | [N8617](N8617-a-rolling-restart-strands-a-trouble.md) | fixed | after a rolling restart, a trouble's alert stayed open in PagerDuty |
 | [N8618](N8618-a-new-watch-tells-that-all-is-well.md) | fixed | a leader that had just begun to watch told that all was well while a trouble lasted |
 | [N8619](N8619-a-later-log-accounts-for-an-archive.md) | fixed | a later log of the same name accounted for an archive that was never read |
+| [N8620](N8620-a-quiet-writer-of-a-deleted-log.md) | partly fixed | an agent that may not ask for a file's writers let go of a quiet service's old log |
 | [N8650](N8650-the-wait-for-a-lost-probe-overran.md) | fixed | after one lost probe, rules waited up to 0.2 s longer than the manual says |
 | [N8651](N8651-a-wrong-vouch-blamed-before-its-gap.md) | fixed | after a wrong vouch, a shard reported violations before it had their gap |
 | [N8652](N8652-the-fault-check-doubted-a-true-mass-loss.md) | fixed | the fault check did not believe a mass loss that ended after its last drop |
@@ -890,6 +893,7 @@ read only by its author.
 | [N8458](N8458-a-rule-is-suspended-for-a-small-part-of-the-memory.md) | open | when many rules fill the memory together, one with little of it is suspended in vain |
 | [N8459](N8459-a-rules-lag-left-out-busy-copies.md) | fixed | a rule's lag left out the ranges whose copies were too busy to answer |
 | [N8460](N8460-a-damaged-backup-is-half-restored.md) | fixed | two kinds of damaged backup got a 500, and one left a cluster half restored |
+| [N8461](N8461-a-suspension-that-frees-nothing.md) | fixed | a rule that had filled the disks and the memory was suspended, and freed neither |
 | [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
@@ -915,3 +919,4 @@ read only by its author.
 | [N8557](N8557-a-short-rate-limit-stalled-its-shard.md) | fixed | a rate limit whose window is within the error bounds stalled its shard |
 | [N8558](N8558-large-rows-in-tiles-had-no-age.md) | fixed | large instances in tiles counted as under a minute old |
 | [N8559](N8559-a-guard-on-time-ignored-alike-racers.md) | fixed | a guard on `time` ignored the bounds of racers that are alike, and gave false violations |
+| [N8560](N8560-a-dropped-events-bound-was-not-weighed.md) | fixed | a guard on `time` ignored the bound of a dropped event, and gave a false violation |
