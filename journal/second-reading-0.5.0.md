@@ -57,7 +57,7 @@ The first three, and `FakeDisk.warn`, have since been restored as the table says
 |---|---|
 | `SilentClientsTest.oneLostProbeIsWaitedForAndIsNoGap` | A wait of 4.4 s, where it allowed 2.4. That is the cost of N6958's fix |
 | The reference interpreter | It copies the engine's rule for look-ups across an edit, so it cannot see what is left of N6956 |
-| The simulator's proxy | It no longer repeats the posts of numbered clients that state waits, since five seeds failed on a documented gap. It should repeat them, and the oracle allow that gap |
+| The simulator's proxy | It had stopped repeating the posts of numbered clients that state waits, since five seeds failed on a documented gap. It repeats them again. The oracle allows that gap only if the last post taken from that client is a second old |
 | The outside check of lists of instances | It owes an instance only up to the first page's `as_of`, as the manual has said since N6058 |
 | `LoggedOverflowsTest` | Its old cases are as strict. No unit test needs `GapPool` to call `sourceFor` |
 

@@ -1,6 +1,6 @@
 # N8408: with under 512 MiB free, a lost copy was never replaced, and no lane was trimmed
 
-State: fixed
+State: partly fixed
 
 **Found by** [strained seeds](../strained-seeds.md) 16000000001 and 16000000004.
 
@@ -16,5 +16,7 @@ Other new copies still stop at 512 MiB, so that balancing never takes the room o
 770 MiB of tiles left 228 MiB, and every lane refused events for good. Tiles never give their room back.
 
 **Limit.** Tiles that do not fit beside that room are still refused. The range then has one copy, and its lanes grow, until there is more disk. What a stated delay keeps in the lanes counts as if a trim would free it.
+
+**Left.** On real processes at `e6b1b1ac`, the tester's `repair_stops_intake.py` still stalls with 316 MiB free: the new copy runs, but does not become a twin. It stalled before this fix too. The room kept for checkpoints is the likely cause, which was not traced.
 
 **Test.** `SmallDisksTest.aLostCopysReplacementGetsItsTilesThoughNoOtherTileHasRoom` failed before. Two cases of `DiskBudgetTest.aRepairsTilesTakeNoRoomThatEventsWouldHaveOnceTheLanesAreTrimmed` failed with the first fix.

@@ -824,9 +824,10 @@ read only by its author.
 | [N8405](N8405-rounding-over-a-range-was-anything.md) | fixed | a rounded quotient of a range could be anything |
 | [N8406](N8406-a-spill-keeps-the-room-of-checkpoints.md) | fixed | on a nearly full disk, a spill's dead pages kept checkpoints out for good |
 | [N8407](N8407-a-burst-crowds-the-rules-of-other-types.md) | fixed | a burst of one type gave the rules of other types a `crowded` gap |
-| [N8408](N8408-a-replacement-cannot-fetch-its-tiles.md) | fixed | with under 512 MiB free, a lost copy was never replaced, and no lane was trimmed |
+| [N8408](N8408-a-replacement-cannot-fetch-its-tiles.md) | partly fixed | with under 512 MiB free, a lost copy was never replaced, and no lane was trimmed |
 | [N8409](N8409-a-moved-newcomers-tail-starts-in-1970.md) | fixed | a lost host's gap started in 1970, and withdrew every stored violation of its types |
 | [N8410](N8410-the-oracle-ignored-an-overflow-at-a-windows-edge.md) | fixed | the oracle ignored an overflow that a window's edge allows |
+| [N8411](N8411-a-new-lanes-tail-file-hides-what-is-kept.md) | fixed | a loss of power just after a lane was added hid all earlier events from backtests |
 | [N8251](N8251-a-damaged-head-gives-up-a-restored-lane.md) | fixed | after a restore, one damaged head gave up a whole lane |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
 | [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
