@@ -16,3 +16,5 @@ State: fixed
 
 **Three floors of `EveryHistoryTest` moved by 0.1 or 0.2.** Its seed 175 has such a rule, and so gained a failure that the brute force calls certain. Under a gap that is a suspect. The floors demand the same 544, 507 and 468 violations as before.
 A second model ran the test on both releases: 0.2.0 has 544 of 605, 507 of 571 and 468 of 540, and this one has the same of 606, 572 and 541.
+
+**Left.** A cluster at level 1 keeps the old order, as twins of 0.2.0 need, and the simulator's oracle does not know that. Seed 8000004023 is founded at level 1, has such an event 11 s before it is finalized, and so breaks `TRACE_ORDER`. `check` finds no violation for that event.
