@@ -22,3 +22,6 @@ My first version gave chains hashes for incarnations. Records of one time were t
 **Cost.** In dense traffic each such record is a frame of its own in the log. A log with over 1,024 of them within one error bound has the rest race as before.
 
 **Left.** A post with `max_delay_ms`, times and no source has the same suspect. Its answer's tag names the one source that all its lines have, so chains would take that proof away. `ItemsOfOneRecordTest` expects that case to fail.
+
+Two ways were weighed since, and neither was built. A post whose records do not overlap could go to one chain as a whole, which its tag would name. That misses any post with two records within one bound, as in that test.
+A tag that names several sources would cover all, but every emitter reads tags.
