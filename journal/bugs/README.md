@@ -794,6 +794,7 @@ read only by its author.
 | [N8618](N8618-a-new-watch-tells-that-all-is-well.md) | fixed | a leader that had just begun to watch told that all was well while a trouble lasted |
 | [N8619](N8619-a-later-log-accounts-for-an-archive.md) | fixed | a later log of the same name accounted for an archive that was never read |
 | [N8620](N8620-a-quiet-writer-of-a-deleted-log.md) | partly fixed | an agent that may not ask for a file's writers let go of a quiet service's old log |
+| [N8621](N8621-a-line-that-was-left-out-comes-late.md) | fixed | a line that had been left out in a gap came late after its log was edited |
 | [N8650](N8650-the-wait-for-a-lost-probe-overran.md) | fixed | after one lost probe, rules waited up to 0.2 s longer than the manual says |
 | [N8651](N8651-a-wrong-vouch-blamed-before-its-gap.md) | fixed | after a wrong vouch, a shard reported violations before it had their gap |
 | [N8652](N8652-the-fault-check-doubted-a-true-mass-loss.md) | fixed | the fault check did not believe a mass loss that ended after its last drop |

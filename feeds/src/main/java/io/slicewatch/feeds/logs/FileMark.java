@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param last its last event before the offset
  * @param head its first bytes
  * @param tail the last bytes before the offset
- * @param times of the events that have been relayed from it
+ * @param times of the events that have been relayed from it, or left out
  * @param oldUntilNs if it was unpacked or may have come back, its lines up to this time may have
  *     been relayed
  * @param pieces a container's lines that are begun before the offset and not ended

@@ -320,9 +320,9 @@ final class FollowedFiles {
     for (Line line : read.lines) {
       if (isNew.test(line)) {
         batch.add(file, line);
-        if (line.kind() == Kind.EVENT) {
-          file.times = Times.join(file.times, line.timeNs());
-        }
+      }
+      if (line.kind() == Kind.EVENT) {
+        file.times = Times.join(file.times, line.timeNs());
       }
     }
   }

@@ -82,7 +82,8 @@ class LogFaultsPropertyTest {
 
   static IntStream seeds() {
     int first = Integer.getInteger("firstSeed", 0);
-    return IntStream.range(first, first + Integer.getInteger("seeds", 200));
+    return IntStream.concat(
+        IntStream.of(5215), IntStream.range(first, first + Integer.getInteger("seeds", 200)));
   }
 
   @ParameterizedTest
