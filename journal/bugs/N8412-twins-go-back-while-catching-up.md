@@ -9,6 +9,7 @@ State: open
 Each copy's position was printed while the check waited. In the first seed, one copy stood at 117 s for most of that time. Its twin reached 179 s, and fell back several times, three of them to 117 s.
 In the others too a copy fell back by over 30 s, and a copy stood still for long.
 
-**Cause.** Not traced. One guess is that doubt about the ballast's 10,500 instances fills the memory, as in [N7803](N7803-a-dismissal-waits-behind-the-backlog.md), and that the copy that is ahead takes its twin's state.
+**Cause.** Traced in part, in the first seed only. The copy that is ahead in `ballast_bucket` logs four times that it "is far behind" its twin, and takes that twin's state, in which the rule is still at 117 s.
+Why it counts as behind is not known, nor why the twin's rule stands still. Both have 9 MiB on disk and at most about 11 MiB in memory, so the first guess, that doubt fills the memory, is unlikely.
 
 **Test.** `verification/simulator/run --seed 16500000004` at that commit. It takes over a minute, and is not in `seeds.csv`.
