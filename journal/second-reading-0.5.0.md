@@ -119,7 +119,7 @@ The first now believes a stretch that ends when a full buffer gets room. The sec
 
 ## The fixes after e1f756ab
 
-A model that wrote none of them read every change to an older test or oracle. It read the differences, and planted no bugs.
+A model that wrote none of them read every change to an older test or oracle, up to a701cdee. It read the differences, and planted no bugs.
 
 ### Looser, and since restored by their authors
 

@@ -23,6 +23,7 @@ State: partly fixed
 | `KafkaFaultsTest` | A frozen broker's case had 3 s to spare, and the others slept for the shards | Kafka never gives that broker up. Letting the case wait longer hid its own bug, so it keeps its 9 s. The others use `awaitJudged` |
 | `KafkaTest`, `OtlpTest`, `DebeziumTest` | A record had to be written within 4 or 2 s | They allow 15, 15 and 10 s, and the faults that must outlast that are longer too. Kafka's takeover cannot be made longer, so it keeps 4 s |
 | `KafkaTest`, again | Its last command had to start and join its group within the 30 s that a silent partition is waited for. In CI at a load of 246 there were gaps, then suspects, and then every record was late. That run did not print its gaps' causes, but a pause of 28 s before that start gave the same sequence, as `silent` and `late` | They are waited for 10 minutes, which passed with that pause. The test times each takeover itself |
+| `SecuredClusterTest` | Once under `shake`, a wrong token got no message. Deduced, and not reproduced: a second Escape closes the sign-in until the page opens it again, and the keys were typed in between | It waits until the field is visible too |
 | `ConsoleDoubtTest` | A page had to load within the 30 s that a silent source is waited for | It is waited for 10 minutes |
 
 **What failed.** For `RepairedFoldersTest`, the guess that posts had been delayed, and five runs under `shake`, which never met that moment.

@@ -76,6 +76,8 @@ class SecuredClusterTest {
   }
 
   private static void signIn(Page page, String token) {
+    // A dialog that has just been closed still has the focus, and would lose the keys.
+    assertThat(page.getByLabel("Token")).isVisible();
     assertThat(page.getByLabel("Token")).isFocused();
     page.keyboard().type(token);
     page.keyboard().press("Enter");
