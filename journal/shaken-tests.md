@@ -1,6 +1,6 @@
 # Tests under `shake`, before 0.5.0
 
-These are all the runs that one model made to see whether [N7102](bugs/N7102-tests-that-counted-on-a-quick-machine.md)'s fixes hold. One failed: a case of `SecuredClusterTest`, which was then changed as that file says, and run once more.
+These are all the runs that one model made to see whether [N7102](bugs/N7102-tests-that-counted-on-a-quick-machine.md)'s fixes hold. Two failed. A case of `SecuredClusterTest` was then changed as that file says, and run once more. The second run of `NotificationsTest` failed for [a cause that is not traced](bugs/N8653-an-alerts-link-gave-an-empty-page.md).
 
 Each class ran under its own `.ci/shake --hogs 2`, on four cores that it shared with up to five others. The classes that had failed ran three to five at a time, so with six to ten busy loops, as when they failed.
 The machine has 32 cores, and the load is that of all its work at a run's end. `shake` pauses one process at a time, and Maven and its shells are among them, so not every pause meets the product.

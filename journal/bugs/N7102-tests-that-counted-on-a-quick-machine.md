@@ -31,7 +31,7 @@ State: partly fixed
 Posting only the accepted events of `RefusedPostsTest` on arrival. A refused post that meets backpressure makes its type a posted one too.
 A post with a wrong address or parameter cannot count on arrival at all. So those cases allow a `delayed` gap, but only if `Stalls`, which keeps posting to every node, has met a refusal or an answer of over 0.4 s. `PostedTimesTest.aRefusedPostIsAGapForItsKeysAlone` demands no doubt in the simulator.
 
-**Test.** Every class that had failed [passes under `shake`](../shaken-tests.md). Of the two on old folders, only some cases were run so.
+**Test.** Every class that had failed [has passed under `shake`](../shaken-tests.md), but `NotificationsTest` [failed its second run](N8653-an-alerts-link-gave-an-empty-page.md). Of the two on old folders, only some cases were run so.
 
 **Cost.** The Kafka, Debezium and OTLP tests wait some minutes longer in all.
 
