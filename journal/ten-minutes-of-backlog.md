@@ -18,8 +18,8 @@ Every 10 s the lag in `status` was compared with the age of the oldest probe tha
 | 424 | The node was started again | 365 s | 368 s |
 | 687 | Posts began to get 429s. `status` said that lanes applied backpressure | 607 s | 630 s |
 | 909 | A new copy had led its range for minutes | 808 s | 852 s |
-| 1,020 | The worst lag | 910 s | |
-| 1,057 | All was judged, and `status` listed no wait | | |
+| 1,030 | The worst lag | 910 s | |
+| 1,051 | All was judged, and `status` listed no wait | | |
 
 There were 1,185 answers of 429, and no other refusal. No rule was suspended.
 
