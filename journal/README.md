@@ -212,6 +212,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [second-reading](second-reading.md): A second reading of the tests that changed for 0.3.0
 - [fault-check](fault-check.md): Judging a cluster from outside
 - [behind-changes-nothing](behind-changes-nothing.md): Does being behind change anything but the time?
+- [seeds-for-0.5.0](seeds-for-0.5.0.md): New seeds for 0.5.0
 - [strained-seeds](strained-seeds.md): Seeds that meet the product's own limits
 - [every-history](every-history.md): One oracle for gaps and races
 - [test-drivers](test-drivers.md): Test drivers, saved runs, and a review of changed checks
@@ -226,6 +227,8 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [one-harness](one-harness.md): One harness for tests, and a shorter CI
 - [layered-manual](layered-manual.md): A manual in three layers
 - [steady-ci](steady-ci.md): Sharing out CI's cores
+- [shaken-tests](shaken-tests.md): Tests under `shake`, before 0.5.0
 - [evidence-for-withdrawals](evidence-for-withdrawals.md): Checking that each withdrawal has evidence
+- [scripts-of-testers-run-again](scripts-of-testers-run-again.md): Three testers' scripts, run again
 - [second-reading-0.5.0](second-reading-0.5.0.md): A second reading of the tests that changed after 0.4.0
 - [leads-after-0.4.0](leads-after-0.4.0.md): What testers saw after 0.4.0, and nobody has traced

@@ -41,6 +41,7 @@ final class AlikeRacersPropertyTest {
         "var p: int = 0 var q: int = 0 state s { on a if time - q < 2s set q = p, p = time fail \"x\" on a set q = p, p = time }",
         "var p: int = 0 state s { on a if p > 0 and time - p > 2s set p = time fail \"x\" on a set p = time }",
         "var p: int = 0 state s { on a if time - p < 2s set p = time fail \"x\" on a set p = time }",
+        "var p: int = 0 state s { on a set p = time -> t } state t { on a if time - p < 2s fail \"x\" }",
         "var p: int = 0 state s { on a set p = time on b if time - p > 2s fail \"x\" }",
         "var p: int = 0 state s { on a set p = time on b if time - p < 2s fail \"x\" }"
       })
@@ -53,7 +54,9 @@ final class AlikeRacersPropertyTest {
     Program program = Program.of(rules);
 
     assertThat(
-            RandomCase.seeds(400).mapToLong(seed -> checkedViolations(rules, program, seed)).sum())
+            IntStream.concat(RandomCase.seeds(400), IntStream.of(528, 579, 2046, 2919))
+                .mapToLong(seed -> checkedViolations(rules, program, seed))
+                .sum())
         .isPositive();
   }
 
@@ -77,7 +80,9 @@ final class AlikeRacersPropertyTest {
               .mapToObj(i -> atAnEnd(events.get(i), (late >>> i & 1) != 0))
               .toList();
       assertThat(Interpreter.check(rules, TraceEvent.inTraceOrder(truth), END_NS))
-          .as("seed %d: %s, of which %s are late", seed, events, Integer.toBinaryString(ends))
+          .as(
+              "seed %d: %s without %s gave %s, and %s are late",
+              seed, events, droppedNs.keySet(), shards.verdicts, Integer.toBinaryString(ends))
           .filteredOn(Finding::isViolation)
           .hasSizeGreaterThanOrEqualTo((int) violations);
     }
