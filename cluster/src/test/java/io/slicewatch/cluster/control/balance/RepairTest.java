@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.control.balance;
 
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.cluster.services.DiskRoom;
+import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.ClusterMap;
@@ -27,6 +30,22 @@ class RepairTest {
     MovePlan plan = new MovePlan(map, Loads.NONE);
     Repair.finishMoves(plan, proven);
     return plan.map().shards().stream().filter(ShardCopy::leaving).map(ShardCopy::id).toList();
+  }
+
+  /** Its state would stop the lanes that have a copy on that disk. */
+  @Test
+  @KnownBug("N8463")
+  void aLostCopyIsNotRebuiltOnADiskThatCannotHoldIt() {
+    Model model = new Model(1, 3, 3, 1);
+    model.shareInTiles = 0.9;
+    model.spread(PositionRange.ALL, 0.1, 60e6);
+    model.run(30);
+    model.history.recordRoom(2, new DiskRoom(300 << 20, 0));
+    List<ShardCopy> before = model.copiesOn(2);
+    model.setState(0, false, false);
+    model.run(30);
+
+    assertThat(model.copiesOn(2)).hasSameSizeAs(before);
   }
 
   /** Node 0 shares a zone with node 1, and a machine with node 2. */
