@@ -1,12 +1,12 @@
 package io.slicewatch.cluster.control.balance;
 
-import io.slicewatch.engine.PositionRange;
-import io.slicewatch.cluster.services.DiskRoom;
-import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.services.DiskRoom;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
