@@ -34,3 +34,81 @@ It is fixed, as [N8450](bugs/N8450-the-lighter-rule-is-suspended.md).
 - Stale reports suspend no second rule, since they carry the number of their change.
 
 N7700 to N7704 were only skimmed. N7607 to N7611, N7706 and N760 were not read beyond their journal entries.
+
+## Before 0.5.0: what five more testers left
+
+Five more models tested on real processes, on crowded cores. These leads of theirs are neither fixed nor traced.
+
+| Lead | Seen |
+|---|---|
+| A true violation was withdrawn by a gap that began 0.2 s after it. Its timer had begun with `waited_ms=193`, so an early bound may count as a late one. See [N5602](bugs/N5602-withdrawn-just-before-a-gap.md) | Once |
+| Copies with 640 MB were out of memory, checked 0.1 s a second and never caught up. No rule was suspended in 200 s. That is overload, or the stricter count of [N8457](bugs/N8457-a-rule-is-suspended-while-its-copy-still-works.md) | Once |
+| Under parents with thousands of children, 344 of 3,083 true failures had no verdict, and 887 with suspensions. A parent's event had been late, and gaps were dismissed, which may excuse them. Without dismissals and kills no event was late, and none was missing | Once each |
+| In a roll from 0.4.0 under 25 edits of rules with look-ups, half of the failures had no verdict. The likely cause is origins that 0.4.0 had dropped | Once |
+| A sum that restarts its timer takes up to 200 steps an event with no fault | A like rule was suspended once |
+| Under a gap with no keys, a violation at a later step than the true one lacked the reason "perhaps earlier" | Also in 0.4.0 |
+| An edit is refused without `--fresh` if a message newly shows a looked-up field, or a field gets an `as`. One to a wholly different parameter is taken, and inherits nothing | Once each |
+| A snapshot inside a crowd forgets `RuleLookups.hasHandedOver`, so the hand-over may be repeated with later origins | By reading |
+| A late first line of a new `app.N.log` beside `app.log` is passed over, and withdraws nothing (`isOld` in `RepeatedLines`) | By reading |
+| PagerDuty's 100 open alerts include those of rules that never resolve, so an old destination gets [N8604](bugs/N8604-three-rules-get-fewer-pages.md) back | By reading |
+
+None of them tried these:
+
+- **Engine and shards:** dismissals that are forgotten after an hour, late `clock` gaps (N8551), withdrawals of expired violations (N8401), verdicts of the scout, twins that fetch tiles, splits inside a hot key with tiles, and damaged tiles.
+- **Feeds:** Debezium, patterns through Kafka and OTLP, `kafka-alerts`, adoption across PID namespaces, and a new source's second choice of lane under TLS (N6957).
+- **Operations:** an upgrade on full disks or with power cuts, feeds and agents through an upgrade, `override`, `drain --cancel`, `backtest --diff`, and N7305.
+
+## Before 0.5.0: a reading of the fixes
+
+A sixth model read the changes to the main code from e1f756abe to d3154d76c, but for the console, the command line and the test tools. Only the first lead was seen on real processes. No fix below has been tried.
+
+### 1. A respelled condition makes the next edit give its rule up (N6956)
+
+**Steps.** A look-up's origin has `if took > 1000000000`. One edit makes that `1s` and changes a message, and so is `adjusted`. The next changes a guard.
+
+**Seen** once on three nodes: an `ArrayIndexOutOfBoundsException` in `RuleLookups.handOverBy`. The shard gave up the rule, and a violation whose match was from before the edit did not come. One with a later match did. No run without the respelling was made.
+
+**Cause.** `Linker` asks `InheritedLookups` about the latest text, and `handOverBy` asks about the first. Conditions are compared with `equals`, which heeds `IntLiteral.isDuration`, and `RuleKey` does not. If only the literal is respelled, the next edit is needlessly refused without `--fresh`.
+
+**Fix.** Pass `old.latestText()` in `handOverBy`. Comparing conditions by their hashes would also end the refusal.
+
+### 2. Old verdicts may keep tiles off a disk for an hour (N7305)
+
+**Steps.** Let verdicts fill their share of a disk. Then, within an hour, add instances until their tiles need more than the rest.
+
+**Cause.** `DiskRoom.shareOfVerdicts` makes way for a grown state only when under 416 MiB would be left, but `takesTiles` stops at 512 MiB. So tiles stop first, the memory fills, and a rule may be suspended while verdicts hold half of the disk. The arithmetic is sure, and the suspension is likely.
+
+**Fix.** Give verdicts more than half only while that leaves tiles their 512 MiB and room for a few more.
+
+### 3. A client that is always late withdraws old violations with a new type (N8501)
+
+**Steps.** A numbered client states `waited_ms=1000` or more on a post each second. After a long time it posts its first event of another type, which other sources send too.
+
+**Cause.** `PostTrouble.clientHasBacklog` keeps the earliest start for as long as long waits follow each other, and `clientAdds` starts the new type's gap there. That may be hours back, so true violations of all that time become suspects. It is likely, and [the manual](../docs/posting.md#events-without-times) can be read to allow it.
+
+**Fix.** If the post that adds the type states a wait of its own, start the gap from that.
+
+### 4. Kafka's audit takes an empty answer for a loss (V9)
+
+**Steps.** Relay a backlog of a topic with transactions, while a quota throttles the client or a leader changes.
+
+**Cause.** `OffsetAudit.hasAll` returns false if a fetch brings no batch, as it may from a new leader whose high watermark trails. That is a needless gap. A throttled fetch may have no topic at all, and `getFirst()` then throws. A look only tries again, but in `StartOffsets.recall` that is no `RetriableException`, and ends the relay. Both rest on the model's memory of how brokers answer.
+
+**Fix.** Throw a retriable exception for an answer with no topic, or with no batch and no error.
+
+### 5. Smaller ones
+
+| Lead | Cause | How sure | Fix |
+|---|---|---|---|
+| A restored lane gives up entries, with a gap, that its other disk has (N8251). It takes a pause of that node during the replay | `Failover.mayEndEarly` counts 100 ticks without an entry, whether or not the other node answers | Likely, and narrow | Count only the ticks in which it answers |
+| A rule's past may end at a first event that a failover then loses (N8500). The post had no 200, and is not retried | `ChangeMarks` reports first events from the draft | Unsure | Report once that draft is committed |
+| A late `clock` gap makes suspects of violations that no time or order could spare (N8551) | `Withdrawer.couldHaveMoved` asks only whether the evidence has an event of that source | Likely | Spare a failure that its own event decides |
+| Each post without times copies a map of up to 64 types at its node, and again at its lane (N951). Each keyed post logs one more note (N664) | `LastPosts.and`, and `PostIntake.giverOf` | The work is sure, and its cost is not measured | Update the map in place |
+| The census of kept files takes the square of a lane's files, every 30 s | `KeptCensus.firstAlone` starts at the first file for each | The same | One sweep in order of offset |
+| The agent reads all the zeros at a log's end at each look, if they are written and no hole (N8613) | `WrittenPart.endIn` remembers nothing of such a file | The same | Read past the last end only when the file's length or time changes, and now and then |
+
+### Held, or read with no lead
+
+- On three nodes, `at most N times in any 2s` gave no false violation, and missed no failure. It had N of 2 and 3, and 1,500 keys near the window's edge from sources with bounds of 0, 20 and 50 ms. That was one run, with 2,309 violations and 1,478 inconclusive verdicts.
+- By reading, these wait for level 4: `ReadRules`, `EarlyRepeat`, `Passing`, the census's messages, the notes `FirstEvent` and `Backlog`, format 3 of late news, and stored troubles and ended alerts.
+- The gap of a rollback precedes its frontier even when it is pooled with others (N8651).
