@@ -60,17 +60,11 @@ None of them tried these:
 
 ## Before 0.5.0: a reading of the fixes
 
-A sixth model read the changes to the main code from e1f756abe to d3154d76c, but for the console, the command line and the test tools. Only the first lead was seen on real processes. No fix below has been tried.
+A sixth model read the changes to the main code from e1f756abe to d3154d76c, but for the console, the command line and the test tools. Only the first lead was seen on real processes. No fix that is proposed below has been tried.
 
 ### 1. A respelled condition makes the next edit give its rule up (N6956)
 
-**Steps.** A look-up's origin has `if took > 1000000000`. One edit makes that `1s` and changes a message, and so is `adjusted`. The next changes a guard.
-
-**Seen** once on three nodes: an `ArrayIndexOutOfBoundsException` in `RuleLookups.handOverBy`. The shard gave up the rule, and a violation whose match was from before the edit did not come. One with a later match did. No run without the respelling was made.
-
-**Cause.** `Linker` asks `InheritedLookups` about the latest text, and `handOverBy` asks about the first. Conditions are compared with `equals`, which heeds `IntLiteral.isDuration`, and `RuleKey` does not. If only the literal is respelled, the next edit is needlessly refused without `--fresh`.
-
-**Fix.** Pass `old.latestText()` in `handOverBy`. Comparing conditions by their hashes would also end the refusal.
+This is [fixed](bugs/N8561-a-respelled-condition-breaks-the-hand-over.md).
 
 ### 2. Old verdicts may keep tiles off a disk for an hour (N7305)
 

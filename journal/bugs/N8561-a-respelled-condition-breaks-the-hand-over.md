@@ -1,6 +1,6 @@
 # N8561: a rule is given up at an edit, if a literal in its origin's `if` was respelled before
 
-State: open
+State: fixed
 
 **Found by** a model that read the fix of [N6956](N6956-twins-differ-during-the-upgrade.md), and then saw it once on three nodes. Its control was not run.
 
@@ -8,5 +8,8 @@ State: open
 
 **Cause.** The two spellings are one version, but are unequal as expressions. `Linker` decides on inheritance by the text that was applied last, `apply` by the last adjustment, and the hand-over by the first text.
 
-**Fix, not yet applied.** [This patch](N8561-one-text-decides-inheritance.patch) has all three go by the last adjustment. It has been neither compiled nor run, and the bug has no test yet.
-Changing only the hand-over would leave a respelling that adjusts nothing, by reading. With the patch, an edit after such a respelling is refused needlessly.
+**Fix.** Conditions are compared by the hash that decides whether two texts are one version, so there is one definition of "the same". All three places also go by the same text, the last adjustment.
+
+**What lost.** Changing only the hand-over leaves a respelling that adjusts nothing. Using one text, and still `equals`, ends the crash, but an edit after such a respelling then inherits nothing, and is refused with no need.
+
+**Test.** `EditedLookupsTest.andAfterANumberInTheOriginsConditionWasRespelled`. Without the fix two of its cases threw, and the other two had no verdict.

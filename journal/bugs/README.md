@@ -926,4 +926,4 @@ read only by its author.
 | [N8558](N8558-large-rows-in-tiles-had-no-age.md) | fixed | large instances in tiles counted as under a minute old |
 | [N8559](N8559-a-guard-on-time-ignored-alike-racers.md) | fixed | a guard on `time` ignored the bounds of racers that are alike, and gave false violations |
 | [N8560](N8560-a-dropped-events-bound-was-not-weighed.md) | fixed | a guard on `time` ignored the bound of a dropped event, and gave a false violation |
-| [N8561](N8561-a-respelled-condition-breaks-the-hand-over.md) | open | a rule is given up at an edit, if a literal in its origin's `if` was respelled before |
+| [N8561](N8561-a-respelled-condition-breaks-the-hand-over.md) | fixed | a rule is given up at an edit, if a literal in its origin's `if` was respelled before |

@@ -3,7 +3,6 @@ package io.slicewatch.rules;
 import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Rule;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Tells whether a rule's new text can take over what the old one has kept to look up. Without that
@@ -40,8 +39,7 @@ public final class InheritedLookups {
           && each.by().equals(wanted.by())
           && each.taken().containsAll(wanted.taken())
           && (!feedsAnother || each.durationNs() == wanted.durationNs())
-          && Objects.equals(
-              old.conditions().get(each.origin()), next.conditions().get(each.origin()))) {
+          && RuleKey.ofCondition(old, each.origin()) == RuleKey.ofCondition(next, each.origin())) {
         return index;
       }
     }

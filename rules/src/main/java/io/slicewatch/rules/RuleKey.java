@@ -57,6 +57,13 @@ public final class RuleKey {
     return hash(rule, Scope.STRUCTURE);
   }
 
+  /** A hash of what an event's {@code if} means, however its numbers are spelled. */
+  static long ofCondition(Rule rule, String event) {
+    RuleKey key = new RuleKey(Scope.MEANING);
+    key.addCondition(rule, event);
+    return key.hash.getAsLong();
+  }
+
   private static long hash(Rule rule, Scope scope) {
     RuleKey key = new RuleKey(scope);
     key.add(rule);
@@ -114,7 +121,11 @@ public final class RuleKey {
           .putString(taken.as().type().name())
           .putBoolean(rule.lookedUpFields(lookup.event()).contains(taken.as()));
     }
-    Expr condition = rule.conditions().get(lookup.origin());
+    addCondition(rule, lookup.origin());
+  }
+
+  private void addCondition(Rule rule, String event) {
+    Expr condition = rule.conditions().get(event);
     if (condition != null) {
       condition.forEach(this::add);
     }

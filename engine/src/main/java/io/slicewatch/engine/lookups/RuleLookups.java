@@ -225,7 +225,7 @@ final class RuleLookups {
       RuleLookups heir = ofRule.apply(old.heir());
       Rule next = engine.program().rule(heir.rule).written();
       for (LookupTable table : heir.tables) {
-        int index = InheritedLookups.indexInOld(old.written(), next, table.lookup);
+        int index = InheritedLookups.indexInOld(old.latestText(), next, table.lookup);
         table.inherit(tables.get(index), editNs, heir::relieve);
       }
     }

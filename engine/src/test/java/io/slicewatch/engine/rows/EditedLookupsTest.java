@@ -9,6 +9,8 @@ import io.slicewatch.rules.program.AppliedRules;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A changed rule inherits what its old text had to look up. Each edit here is at 10 s. */
 class EditedLookupsTest extends EditScenario {
@@ -90,6 +92,28 @@ class EditedLookupsTest extends EditScenario {
     driver.emit(17 * SECOND, "use", "session", "s", "size", 1L);
 
     assertThat(alerts(driver)).containsExactly("suspect early 17");
+  }
+
+  /** With another message the respelling is an adjustment, and with the same it changes nothing. */
+  @ParameterizedTest
+  @CsvSource({"other, 1s", "over, 1s", "other, 1000000000", "over, 1000000000"})
+  void andAfterANumberInTheOriginsConditionWasRespelled(String message, String lastSpelling) {
+    String text =
+        """
+        event open(session: key, user: key, took: int) if took > %s
+        event use(session: key, size: int) with user from last open by session within 1m
+        rule r per user { state start { on use if %s fail "%s" } }
+        """;
+    history.add(
+        AppliedRules.always(RuleSet.compile(text.formatted("1000000000", "size > 1", "over"))));
+    EngineDriver driver = driverOfHistory();
+    driver.emit(SECOND, "open", "session", "s", "user", "early", "took", 2 * SECOND);
+    edit(driver, 5, RuleSet.compile(text.formatted("1s", "size > 1", message)), Set.of());
+    String changed = text.formatted(lastSpelling, "size > 1 and size < 9", message);
+    edit(driver, 10, RuleSet.compile(changed), Set.of("open", "use"));
+    driver.emit(13 * SECOND, "use", "session", "s", "size", 2L);
+
+    assertThat(alerts(driver)).singleElement().asString().endsWith(" early 13");
   }
 
   private EngineDriver begin(String body) {

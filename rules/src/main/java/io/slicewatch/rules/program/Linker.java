@@ -236,7 +236,8 @@ final class Linker {
       version.drainFromNs = change.fromNs();
       draining.add(version);
       VersionHistory successor = add(rule, change);
-      if (!successor.pastGapTypes.isEmpty() && InheritedLookups.arePossible(version.latest, rule)) {
+      Rule last = version.texts.lastEntry().getValue();
+      if (!successor.pastGapTypes.isEmpty() && InheritedLookups.arePossible(last, rule)) {
         version.heir = successor.index;
         successor.forebear = version.index;
       }
