@@ -13,3 +13,5 @@ State: fixed
 **What lost.** Changing only the hand-over leaves a respelling that adjusts nothing. Using one text, and still `equals`, ends the crash, but an edit after such a respelling then inherits nothing, and is refused with no need.
 
 **Test.** `EditedLookupsTest.andAfterANumberInTheOriginsConditionWasRespelled`. Without the fix two of its cases threw, and the other two had no verdict.
+
+The tester's case was run again on three nodes. Nothing throws, and the failure whose match is from before the edit is a suspect, since the new text has a past. Its script demands a violation there, so it still fails, and so does its control.
