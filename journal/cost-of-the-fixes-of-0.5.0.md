@@ -1,6 +1,6 @@
 # What the fixes after 0.4.0 cost
 
-**No cost shows, and no gain is proved.** The main job with a kill was timed in turn with 0.4.0 (a32f0e7a), in several sets, each on a virtual machine of 32 cores that ran nothing else.
+**No cost shows.** In the last two sets, every run of the new code took less CPU than any of 0.4.0. The main job with a kill was timed in turn with 0.4.0 (a32f0e7a), in several sets, each on a virtual machine of 32 cores that ran nothing else.
 
 ```sh
 KILL_AFTER=57 CORES=3 bench/summary --rate 2000000 --sources 40000 --warmup 40 --seconds 45
@@ -46,5 +46,18 @@ This is after the work on catching up. Every verdict was right in all six runs. 
 | 4 | e1f756ab | 3.16 | 1.7 | 2.2 | 1.3 | 26 |
 | 5 | 0.4.0 | 4.17 | 7.3 | 8.5 | 2.6 | 82 |
 | 6 | e1f756ab | 3.12 | 2.4 | 2.8 | 1.5 | 3 |
+
+## The fourth set
+
+This is after the fixes from N8400 on. Every verdict was right in all six runs, and they show no cost against the third set. Runs 5 and 6 had next to no steal.
+
+| Run | Commit | CPU-s per million | p99, s | Worst, s | Longest wait to be accepted, s | Steal, CPU-s |
+|---|---|---|---|---|---|---|
+| 1 | 0.4.0 | 3.46 | 1.8 | 8.8 | 1.4 | 27 |
+| 2 | 61be71f8 | 2.93 | 1.7 | 2.0 | 1.0 | 1 |
+| 3 | 0.4.0 | 3.72 | 4.8 | 5.2 | 3.6 | 29 |
+| 4 | 61be71f8 | 2.81 | 1.6 | 2.1 | 1.1 | 3 |
+| 5 | 0.4.0 | 3.52 | 3.5 | 3.8 | 2.6 | 1 |
+| 6 | 61be71f8 | 3.01 | 1.6 | 2.0 | 1.1 | 2 |
 
 The log agent was rewritten, and its rate has not been measured since.

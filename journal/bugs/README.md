@@ -927,3 +927,4 @@ read only by its author.
 | [N8559](N8559-a-guard-on-time-ignored-alike-racers.md) | fixed | a guard on `time` ignored the bounds of racers that are alike, and gave false violations |
 | [N8560](N8560-a-dropped-events-bound-was-not-weighed.md) | fixed | a guard on `time` ignored the bound of a dropped event, and gave a false violation |
 | [N8561](N8561-a-respelled-condition-breaks-the-hand-over.md) | fixed | a rule is given up at an edit, if a literal in its origin's `if` was respelled before |
+| [N8730](N8730-a-test-of-memory-counted-running-versions.md) | fixed | a test of the heap that edits take counted the versions that still ran |

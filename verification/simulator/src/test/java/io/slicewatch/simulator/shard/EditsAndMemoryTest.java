@@ -134,6 +134,16 @@ class EditsAndMemoryTest {
     assertThat(programs.stream().filter(program -> program.get() != null).count())
         .as("programs on the heap")
         .isLessThanOrEqualTo(2);
+    // A node keeps its last two programs, with the lines of the versions that still ran in them.
+    // How many did depends on timing, so two edits of another file leave it none but the newest.
+    for (int i = 0; i < 2; i++) {
+      Map<String, String> files =
+          Map.of("other", "rule other per id { state s { on pay fail \"" + (count + i) + "\" } }");
+      assertThat(rig.operator.await(new OperatorRequest.ApplyRules(files, true, false)))
+          .containsInstanceOf(OperatorReply.Applied.class);
+      rig.play(20, 1, each -> shop.emit("e", Map.of("id", "other-" + each)));
+    }
+    rig.run(30);
     return liveBytes()
         - rig.cluster.hosts().stream().mapToLong(host -> host.disk().heapBytes()).sum();
   }
