@@ -13,5 +13,3 @@ In the others too a copy fell back by over 30 s, and a copy stood still for long
 Why it counts as behind is not known, nor why the twin's rule stands still. Both have 9 MiB on disk and at most about 11 MiB in memory, so the first guess, that doubt fills the memory, is unlikely.
 
 **Test.** `verification/simulator/run --seed 16500000004` at that commit. It takes over a minute, and is not in `seeds.csv`.
-
-**A fix** is in [this patch](N8412-and-four-more-fixes.patch), with those of N8653 and of three [leads](../leads-after-0.4.0.md). It has passed its own tests, and not yet the whole suite.
