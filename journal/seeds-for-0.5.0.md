@@ -13,7 +13,7 @@ Seeds from 15000000000 have a backlog, and those from 16000000000 are [strained]
 | `49ba18f2` | 15300000000 | 98 of 100 | 15300000031 is N8411, and 15300000053 is open |
 | `dc865651` | 14500000000 | 747 of 750 | 14500000182 is V23, 14500000293 is N8411, and 14500000655 is open |
 | `dc865651` | 15500000000 | 230 of 230 | |
-| `dc865651` | 16500000000 | 17 of 20 | 16500000004, 16500000007 and 16500000016 are N8412, which is open |
+| `dc865651` | 16500000000 | 17 of 20 | 16500000004, 16500000007 and 16500000016 are N8412, which has since been fixed |
 
 The product changed after `dc865651`, and no sweep has followed.
 
@@ -25,5 +25,4 @@ None of these is in `seeds.csv`, and none has been traced.
 |---|---|
 | 15300000053 | A needless `race:` suspect in a `per all` rule, after a window's sum has overflowed |
 | 14500000655 | No disk was full, but 2.1 s of events are not kept for backtests. The backtest says so. It fails with N8411's fix too |
-| 16500000004, 16500000007, 16500000016 | Copies stand still or go back while they catch up: [N8412](bugs/N8412-twins-go-back-while-catching-up.md) |
 | 15000850047 | At `fe52222f`, an unsure look-up that the oracle finds no reason for |

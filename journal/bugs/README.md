@@ -830,7 +830,7 @@ read only by its author.
 | [N8409](N8409-a-moved-newcomers-tail-starts-in-1970.md) | fixed | a lost host's gap started in 1970, and withdrew every stored violation of its types |
 | [N8410](N8410-the-oracle-ignored-an-overflow-at-a-windows-edge.md) | fixed | the oracle ignored an overflow that a window's edge allows |
 | [N8411](N8411-a-new-lanes-tail-file-hides-what-is-kept.md) | fixed | a loss of power just after a lane was added hid all earlier events from backtests |
-| [N8412](N8412-twins-go-back-while-catching-up.md) | open | under strain and faults, copies stand still or go back while they catch up |
+| [N8412](N8412-twins-go-back-while-catching-up.md) | fixed | under strain and faults, copies stand still or go back while they catch up |
 | [N8251](N8251-a-damaged-head-gives-up-a-restored-lane.md) | fixed | after a restore, one damaged head gave up a whole lane |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
 | [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |

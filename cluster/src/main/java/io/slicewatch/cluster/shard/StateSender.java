@@ -81,7 +81,7 @@ final class StateSender {
     outgoing.askedNs = site.context.monotonicNs();
     StatePage page = outgoing.lastSent;
     if (page == null || (request.page() == page.page() + 1 && !page.last())) {
-      page = nextPage(request, outgoing, checker.pace().hasLeftBehind(asker) ? mostPages() : 1);
+      page = nextPage(request, outgoing, checker.hasLeftBehind(asker) ? mostPages() : 1);
       outgoing.lastSent = page;
       tellPace();
     }
@@ -89,8 +89,7 @@ final class StateSender {
   }
 
   private boolean isBetterThan(long asker) {
-    return checker.isCaughtUp()
-        || (!checker.isOutOfMemory() && checker.pace().hasLeftBehind(asker));
+    return checker.isCaughtUp() || (!checker.isOutOfMemory() && checker.hasLeftBehind(asker));
   }
 
   private void tellPace() {

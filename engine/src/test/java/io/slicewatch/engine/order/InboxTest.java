@@ -102,7 +102,7 @@ class InboxTest {
   }
 
   /** Answers reads only when told to. */
-  private static final class SlowSpill implements Spill {
+  static final class SlowSpill implements Spill {
     final Map<Long, byte[]> pages = new HashMap<>();
     final Queue<Runnable> reads = new ArrayDeque<>();
     long written;

@@ -65,6 +65,35 @@ class SlowSourceTest {
     }
   }
 
+  /** The copy that scouts stands at the present, but its state is as old as the stall. */
+  @Test
+  void theTwinThatWorksOffALongStallDoesNotGoBackToTheStateOfTheOneThatScouts() {
+    try (ShardRig rig =
+        new ShardRig(RULES, new Shape(4, 4, 1, 1, 256 << 20, Duration.ofMinutes(3)))) {
+      Application busy = rig.source("busy", "close", "use");
+      Application slow = rig.source("slow", "use");
+      rig.play(12_000, 4, i -> busy.emit("close", Map.of("id", "closed" + i)));
+      Map<Long, List<Long>> cutsNsByCopy = new HashMap<>();
+      rig.world
+          .network()
+          .addObserver((from, _, message) -> {
+            if (message instanceof ShardMessage.Progress progress) {
+              cutsNsByCopy.computeIfAbsent(from.id(), _ -> new ArrayList<>()).add(progress.cutNs());
+            }
+          });
+      IntConsumer use = i -> busy.emit("use", Map.of("id", "open" + i, "body", ""));
+
+      slow.host().pause();
+      rig.play(70_000, 70, use);
+      rig.world.costs().setPriceOfTurn(SECOND_NS / 20);
+      slow.host().resume();
+      rig.play(30_000, 30, use);
+
+      assertThat(cutsNsByCopy.values()).hasSize(2).allSatisfy(ns -> assertThat(ns).isSorted());
+      assertThat(rig.copies()).map(rig::status).allMatch(each -> each.lagNs() < 2 * SECOND_NS);
+    }
+  }
+
   /** The twin that waits would look idle, and the one that scouts would make its node look slow. */
   @Test
   void theBalancerIsToldNoDemandWhileRulesWait() {
