@@ -60,7 +60,7 @@ None of them tried these:
 
 ## Before 0.5.0: a reading of the fixes
 
-A sixth model read the changes to the main code from e1f756abe to d3154d76c, but for the console, the command line and the test tools. Only the first lead was seen on real processes. No fix below has been tried.
+A sixth model read the changes to the main code from e1f756abe to d3154d76c, but for the console, the command line and the test tools. Only the first lead was seen on real processes. No fix that is proposed below has been tried.
 
 ### 1. A respelled condition makes the next edit give its rule up (N6956)
 
@@ -82,11 +82,7 @@ A sixth model read the changes to the main code from e1f756abe to d3154d76c, but
 
 ### 3. A client that is always late withdraws old violations with a new type (N8501)
 
-**Steps.** A numbered client states `waited_ms=1000` or more on a post each second. After a long time it posts its first event of another type, which other sources send too.
-
-**Cause.** `PostTrouble.clientHasBacklog` keeps the earliest start for as long as long waits follow each other, and `clientAdds` starts the new type's gap there. That may be hours back, so true violations of all that time become suspects. It is likely, and [the manual](../docs/posting.md#events-without-times) can be read to allow it.
-
-**Fix.** If the post that adds the type states a wait of its own, start the gap from that.
+It is fixed, as [N8720](bugs/N8720-a-new-type-reached-back-to-the-first-wait.md).
 
 ### 4. Kafka's audit takes an empty answer for a loss (V9)
 

@@ -927,3 +927,4 @@ read only by its author.
 | [N8559](N8559-a-guard-on-time-ignored-alike-racers.md) | fixed | a guard on `time` ignored the bounds of racers that are alike, and gave false violations |
 | [N8560](N8560-a-dropped-events-bound-was-not-weighed.md) | fixed | a guard on `time` ignored the bound of a dropped event, and gave a false violation |
 | [N8561](N8561-a-respelled-condition-breaks-the-hand-over.md) | open | a rule is given up at an edit, if a literal in its origin's `if` was respelled before |
+| [N8720](N8720-a-new-type-reached-back-to-the-first-wait.md) | fixed | a new type of a client that is always late withdrew old violations |

@@ -89,6 +89,15 @@ sealed interface Note {
   record Backlog(long incarnation, long sinceNs, long untilNs) implements Note {
     /** The lane keeps the newest so many. */
     static final int MOST = 1024;
+
+    boolean covers(long fromNs, long toNs) {
+      return sinceNs <= fromNs && toNs <= untilNs;
+    }
+
+    Backlog and(Backlog other) {
+      return new Backlog(
+          incarnation, Math.min(sinceNs, other.sinceNs), Math.max(untilNs, other.untilNs));
+    }
   }
 
   /** How many of the records in the block before this are of lost events. */

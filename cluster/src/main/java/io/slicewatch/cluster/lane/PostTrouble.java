@@ -9,9 +9,12 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,9 @@ final class PostTrouble {
 
   /** The newest gaps of single clients, so that one which is always late logs one a second. */
   private final Deque<Note.PostGap> clientGaps = new ArrayDeque<>();
+
+  /** The waits that each logged backlog is made of. One from an earlier primary counts as one. */
+  private final Map<Long, List<Note.Backlog>> waitsByClient = new HashMap<>();
 
   private LastPosts lastPosts = LastPosts.NONE;
   private long nextPostDueNs;
@@ -90,15 +96,29 @@ final class PostTrouble {
 
   /**
    * A numbered client has stated a long wait. Its backlog may have types that it has never sent, so
-   * the lane remembers that for {@link #clientAdds}.
+   * the lane remembers that for {@link #clientAdds}. Each wait counts until its own backlog is
+   * over, however many follow it.
    */
   void clientHasBacklog(long incarnation, long sinceNs) {
     long untilNs = backlogEndNs(sinceNs, clock.nowNs());
     Note.Backlog known = backlogOf(incarnation);
-    if (known == null || sinceNs < known.sinceNs() || untilNs > known.untilNs()) {
-      long firstNs = known == null ? sinceNs : Math.min(sinceNs, known.sinceNs());
-      long lastNs = known == null ? untilNs : Math.max(untilNs, known.untilNs());
-      draft.note(new Note.Backlog(incarnation, firstNs, lastNs + STEP_NS));
+    List<Note.Backlog> open =
+        known == null ? List.of() : waitsByClient.getOrDefault(incarnation, List.of(known));
+    if (open.stream().anyMatch(wait -> wait.covers(sinceNs, untilNs))) {
+      return;
+    }
+    Note.Backlog stated = new Note.Backlog(incarnation, sinceNs, untilNs + STEP_NS);
+    List<Note.Backlog> waits = new ArrayList<>(open);
+    waits.removeIf(
+        wait -> wait.untilNs() < clock.nowNs() || stated.covers(wait.sinceNs(), wait.untilNs()));
+    waits.add(stated);
+    if (waitsByClient.size() > 2 * Note.Backlog.MOST) {
+      waitsByClient.keySet().retainAll(draft.state().backlogs().keySet());
+    }
+    waitsByClient.put(incarnation, waits);
+    Note.Backlog all = waits.stream().reduce(stated, Note.Backlog::and);
+    if (!all.equals(known)) {
+      draft.note(all);
     }
   }
 

@@ -207,6 +207,44 @@ class StatedWaitsTest extends LeaseScenario {
     assertThat(standing()).containsExactly("a");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "1000, false", "1000, true"})
+  void norDoesANewTypeOfAClientThatIsAlwaysLateReachBackToItsFirstWait(
+      int waitedMs, boolean hasAFailover) {
+    for (int i = 0; i < 60; i++) {
+      waited(troubled, new Posted(RULES).event("shop", "charge", "c" + i).numbered(i), 1000);
+      if (i == 5) {
+        post(healthy, "hold", "a");
+      } else if (i == 30 && hasAFailover) {
+        cluster.map().lanes().forEach(lane -> handOver(lane.primary().node()));
+      }
+      run(1000);
+    }
+    assertThat(standing()).containsExactly("a");
+    waited(troubled, new Posted(RULES).event("shop", "capture", "b").numbered(60), waitedMs);
+    run(7000);
+
+    assertThat(standing()).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butShorterWaitsDoNotEndTheBacklogOfALongOne(boolean afterAFailover) {
+    post(healthy, "hold", "a");
+    run(15_000);
+    waited(troubled, new Posted(RULES).event("shop", "charge", "c0").numbered(0), 14_000);
+    if (afterAFailover) {
+      cluster.map().lanes().forEach(lane -> handOver(lane.primary().node()));
+    }
+    for (int i = 1; i < 5; i++) {
+      run(1000);
+      waited(troubled, new Posted(RULES).event("shop", "charge", "c" + i).numbered(i), 1000);
+    }
+    waited(troubled, new Posted(RULES).event("shop", "capture", "a").numbered(5), 1000);
+
+    assertOnlyAPlantedViolationStands();
+  }
+
   @Test
   void eventsMayAlsoBeQueuedBehindARefusedPostThatHasNone() {
     post(healthy, "hold", "a");
