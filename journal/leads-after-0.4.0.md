@@ -74,11 +74,7 @@ A sixth model read the changes to the main code from e1f756abe to d3154d76c, but
 
 ### 2. Old verdicts may keep tiles off a disk for an hour (N7305)
 
-**Steps.** Let verdicts fill their share of a disk. Then, within an hour, add instances until their tiles need more than the rest.
-
-**Cause.** `DiskRoom.shareOfVerdicts` makes way for a grown state only when under 416 MiB would be left, but `takesTiles` stops at 512 MiB. So tiles stop first, the memory fills, and a rule may be suspended while verdicts hold half of the disk. The arithmetic is sure, and the suspension is likely.
-
-**Fix.** Give verdicts more than half only while that leaves tiles their 512 MiB and room for a few more.
+It is fixed, as [N8721](bugs/N8721-old-verdicts-kept-tiles-off-a-disk.md).
 
 ### 3. A client that is always late withdraws old violations with a new type (N8501)
 

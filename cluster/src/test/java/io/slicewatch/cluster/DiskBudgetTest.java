@@ -92,6 +92,18 @@ class DiskBudgetTest {
     assertThat(new DiskRoom(full.freeBytes() + freedBytes, 0).takesVerdicts()).isTrue();
   }
 
+  @Test
+  void orIfTilesAskForRoomOnADiskThatIsNearlyFull() {
+    DiskBudget budget = new DiskBudget();
+    budget.store(1, 38 * GIB);
+    budget.roomForTiles(2 * GIB);
+    assertThat(budget.room(2 * GIB).shareOfVerdicts(39 * GIB)).isGreaterThan(39 * GIB);
+
+    budget.store(1, 39 * GIB + GIB / 4);
+    assertThat(budget.roomForTiles(GIB * 3 / 4).takesTiles(1 << 20)).isTrue();
+    assertThat(budget.room(GIB * 3 / 4).shareOfVerdicts(39 * GIB)).isLessThan(20 * GIB);
+  }
+
   /** Shards would otherwise wait to publish, and the lanes for the shards. */
   @Test
   void verdictsThatMustWaitForRoomMakeItThemselves() {

@@ -46,6 +46,20 @@ public final class DiskBudget {
     return new DiskRoom(Math.max(0, freeBytes - reservedBytes), passingBytes.most(), grownBytes);
   }
 
+  /**
+   * The same for tiles that ask for room. On a disk that is nearly full, the states then count as
+   * grown for good, since a rule cannot wait an hour for verdicts to make way.
+   */
+  public DiskRoom roomForTiles(long freeBytes) {
+    DiskRoom room = room(freeBytes);
+    if (room.isNearlyFull() && room.grownBytes() > 0) {
+      synchronized (this) {
+        settledStateBytes.forget();
+      }
+    }
+    return room;
+  }
+
   /** Notes how much a lane or a spill holds now. It must say 0 in the end. */
   public synchronized void hold(Object holder, long bytes) {
     Long before = bytes == 0 ? passing.remove(holder) : passing.put(holder, bytes);

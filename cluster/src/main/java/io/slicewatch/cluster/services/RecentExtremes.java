@@ -40,6 +40,14 @@ final class RecentExtremes {
     }
   }
 
+  /** As if the size had always been what it is now. */
+  void forget() {
+    Arrays.fill(mostByPeriod, latest);
+    Arrays.fill(leastByPeriod, latest);
+    most = latest;
+    least = latest;
+  }
+
   long latest() {
     return latest;
   }

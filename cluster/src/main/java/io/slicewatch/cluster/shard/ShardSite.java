@@ -84,7 +84,8 @@ final class ShardSite implements VerdictSink {
   }
 
   private boolean takesTiles(long bytes) {
-    return isRepair ? diskRoom().takesTilesOfARepair(bytes) : diskRoom().takesTiles(bytes);
+    DiskRoom room = services.diskBudget().roomForTiles(context.disk().freeBytes());
+    return isRepair ? room.takesTilesOfARepair(bytes) : room.takesTiles(bytes);
   }
 
   private void reviewRepair() {
@@ -93,10 +94,6 @@ final class ShardSite implements VerdictSink {
         live.stream().noneMatch(other -> other.id() == copy.id())
             && live.stream()
                 .anyMatch(other -> !map.isUp(other.node()) && rangeOf(other).overlaps(range));
-  }
-
-  DiskRoom diskRoom() {
-    return services.diskBudget().room(context.disk().freeBytes());
   }
 
   static PositionRange rangeOf(ShardCopy copy) {

@@ -189,6 +189,41 @@ class SmallDisksTest {
         """);
   }
 
+  /**
+   * With their checkpoints and the room kept for those, the instances need more than is free, and
+   * less than old verdicts could give them.
+   */
+  @Test
+  void butOldVerdictsMakeWayForTilesBeforeARuleIsSuspended() {
+    String rules =
+        """
+        event blob(id: key, body: text)
+        event boom(id: key, body: text)
+        rule loud per id { state start { on boom fail "boom" } }
+        rule lasting per id {
+          var kept: text = ""
+          state start { on blob set kept = body -> seen }
+          state seen  { on blob if body != kept fail "changed" }
+        }
+        """;
+    try (ShardRig rig =
+        new ShardRig(rules, new Shape(2, 1, 1, 1, 32 * MIB, Duration.ofSeconds(30)))) {
+      Application source = rig.sourceOfLargeEvents("till", "blob", "boom");
+      rig.play(14_000, 50, i -> source.emit("boom", Map.of("id", "b" + i, "body", BODY)));
+      rig.run(150);
+      Summary before = verdicts(rig);
+      leaveFree(rig, 512 * MIB + before.bytes() + 4 * MIB);
+
+      sendBlobs(rig, source, 135 * MIB, 80);
+      rig.run(100);
+      source.emit("blob", Map.of("id", "b0", "body", "other"));
+      rig.run(5);
+
+      assertThat(rig.inconclusive()).isEmpty();
+      assertThat(rig.violated("lasting", "id")).containsExactly("b0");
+    }
+  }
+
   private static void assertABurstCostsNoVerdict(String ofBlobs) {
     String rules =
         ofBlobs
