@@ -82,11 +82,7 @@ It is fixed, as [N8720](bugs/N8720-a-new-type-reached-back-to-the-first-wait.md)
 
 ### 4. Kafka's audit takes an empty answer for a loss (V9)
 
-**Steps.** Relay a backlog of a topic with transactions, while a quota throttles the client or a leader changes.
-
-**Cause.** `OffsetAudit.hasAll` returns false if a fetch brings no batch, as it may from a new leader whose high watermark trails. That is a needless gap. A throttled fetch may have no topic at all, and `getFirst()` then throws. A look only tries again, but in `StartOffsets.recall` that is no `RetriableException`, and ends the relay. Both rest on the model's memory of how brokers answer.
-
-**Fix.** Throw a retriable exception for an answer with no topic, or with no batch and no error.
+It is fixed, as [N8722](bugs/N8722-an-empty-fetch-counted-as-a-loss.md).
 
 ### 5. Smaller ones
 

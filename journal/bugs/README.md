@@ -929,3 +929,4 @@ read only by its author.
 | [N8561](N8561-a-respelled-condition-breaks-the-hand-over.md) | open | a rule is given up at an edit, if a literal in its origin's `if` was respelled before |
 | [N8720](N8720-a-new-type-reached-back-to-the-first-wait.md) | fixed | a new type of a client that is always late withdrew old violations |
 | [N8721](N8721-old-verdicts-kept-tiles-off-a-disk.md) | fixed | a rule was suspended while old verdicts held the disk |
+| [N8722](N8722-an-empty-fetch-counted-as-a-loss.md) | fixed | Kafka's audit took an empty answer for a loss, or failed on it |

@@ -16,7 +16,9 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.NetworkException;
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -118,9 +120,16 @@ final class OffsetAudit implements AutoCloseable {
       FetchResponse answer = ask(leader, request);
       answer.error().maybeThrow();
       FetchResponseData.PartitionData part =
-          answer.data().responses().getFirst().partitions().getFirst();
+          answer.data().responses().stream()
+              .flatMap(each -> each.partitions().stream())
+              .findFirst()
+              .orElseThrow(() -> new TimeoutException("broker " + leader.id() + " is throttling"));
       try {
         Errors.forCode(part.errorCode()).maybeThrow();
+        if (part.highWatermark() <= offset) {
+          // A new leader shows nothing past this until its followers have confirmed it.
+          throw new OffsetNotAvailableException(partition + " does not show " + offset + " yet");
+        }
         return FetchResponse.recordsOrFail(part).batches();
       } catch (OffsetOutOfRangeException deleted) {
         return List.of();

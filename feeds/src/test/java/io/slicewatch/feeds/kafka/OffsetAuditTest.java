@@ -1,0 +1,115 @@
+package io.slicewatch.feeds.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+
+/** What the audit makes of a broker's answers about the one offset 5. */
+class OffsetAuditTest {
+  @Test
+  void aThrottledAnswerSaysNothing() {
+    assertThatThrownBy(() -> hasAll(new FetchResponseData().setThrottleTimeMs(1)))
+        .isInstanceOf(RetriableException.class);
+  }
+
+  @Test
+  void norDoesALeaderWhoseHighWatermarkTrails() {
+    assertThatThrownBy(() -> hasAll(answer(nothingBefore(5))))
+        .isInstanceOf(RetriableException.class);
+  }
+
+  @Test
+  void anOffsetThatIsNoLongerStoredIsALoss() throws IOException {
+    assertThat(hasAll(answer(nothingBefore(6)))).isFalse();
+    assertThat(hasAll(answer(nothingBefore(-1).setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code()))))
+        .isFalse();
+    assertThat(hasAll(answer(recordAt(6)))).isFalse();
+  }
+
+  @Test
+  void oneThatIsStoredIsNone() throws IOException {
+    assertThat(hasAll(answer(recordAt(5)))).isTrue();
+  }
+
+  private static PartitionData nothingBefore(long highWatermark) {
+    return new PartitionData().setHighWatermark(highWatermark).setRecords(MemoryRecords.EMPTY);
+  }
+
+  private static PartitionData recordAt(long offset) {
+    return nothingBefore(offset + 1)
+        .setRecords(
+            MemoryRecords.withRecords(offset, Compression.NONE, new SimpleRecord(new byte[1])));
+  }
+
+  private static FetchResponseData answer(PartitionData part) {
+    return new FetchResponseData()
+        .setResponses(
+            List.of(
+                new FetchableTopicResponse()
+                    .setTopicId(Uuid.ONE_UUID)
+                    .setPartitions(List.of(part))));
+  }
+
+  private static boolean hasAll(FetchResponseData answer) throws IOException {
+    try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(() -> serve(broker, answer));
+      Node leader = new Node(0, broker.getInetAddress().getHostAddress(), broker.getLocalPort());
+      var settings = Map.of("bootstrap.servers", leader.host() + ":" + leader.port());
+      try (OffsetAudit audit = new OffsetAudit(new Consumers(settings).config())) {
+        return audit.hasAll(leader, Uuid.ONE_UUID, new TopicPartition("pay", 0), 5, 6);
+      }
+    }
+  }
+
+  private static void serve(ServerSocket broker, FetchResponseData answer) {
+    ApiVersionsResponseData versions = new ApiVersionsResponseData();
+    versions.apiKeys().add(ApiVersionsResponse.toApiVersion(ApiKeys.FETCH));
+    try (Socket link = broker.accept()) {
+      DataInputStream in = new DataInputStream(link.getInputStream());
+      DataOutputStream out = new DataOutputStream(link.getOutputStream());
+      while (true) {
+        RequestHeader asked = RequestHeader.parse(ByteBuffer.wrap(in.readNBytes(in.readInt())));
+        ResponseHeader header = asked.toResponseHeader();
+        byte[] bytes =
+            Utils.toArray(
+                RequestUtils.serialize(
+                    header.data(),
+                    header.headerVersion(),
+                    asked.apiKey() == ApiKeys.FETCH ? answer : versions,
+                    asked.apiVersion()));
+        out.writeInt(bytes.length);
+        out.write(bytes);
+      }
+    } catch (IOException _) {
+      // The audit has hung up.
+    }
+  }
+}
