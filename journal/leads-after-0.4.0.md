@@ -60,7 +60,7 @@ None of them tried these:
 
 ## Before 0.5.0: a reading of the fixes
 
-A sixth model read the changes to the main code from e1f756abe to d3154d76c, but for the console, the command line and the test tools. Only the first lead was seen on real processes. No fix below has been tried.
+A sixth model read the changes to the main code from e1f756abe to d3154d76c, but for the console, the command line and the test tools. Only the first lead was seen on real processes. No fix that is proposed below has been tried.
 
 ### 1. A respelled condition makes the next edit give its rule up (N6956)
 
@@ -74,27 +74,15 @@ A sixth model read the changes to the main code from e1f756abe to d3154d76c, but
 
 ### 2. Old verdicts may keep tiles off a disk for an hour (N7305)
 
-**Steps.** Let verdicts fill their share of a disk. Then, within an hour, add instances until their tiles need more than the rest.
-
-**Cause.** `DiskRoom.shareOfVerdicts` makes way for a grown state only when under 416 MiB would be left, but `takesTiles` stops at 512 MiB. So tiles stop first, the memory fills, and a rule may be suspended while verdicts hold half of the disk. The arithmetic is sure, and the suspension is likely.
-
-**Fix.** Give verdicts more than half only while that leaves tiles their 512 MiB and room for a few more.
+It is fixed, as [N8721](bugs/N8721-old-verdicts-kept-tiles-off-a-disk.md).
 
 ### 3. A client that is always late withdraws old violations with a new type (N8501)
 
-**Steps.** A numbered client states `waited_ms=1000` or more on a post each second. After a long time it posts its first event of another type, which other sources send too.
-
-**Cause.** `PostTrouble.clientHasBacklog` keeps the earliest start for as long as long waits follow each other, and `clientAdds` starts the new type's gap there. That may be hours back, so true violations of all that time become suspects. It is likely, and [the manual](../docs/posting.md#events-without-times) can be read to allow it.
-
-**Fix.** If the post that adds the type states a wait of its own, start the gap from that.
+It is fixed, as [N8720](bugs/N8720-a-new-type-reached-back-to-the-first-wait.md).
 
 ### 4. Kafka's audit takes an empty answer for a loss (V9)
 
-**Steps.** Relay a backlog of a topic with transactions, while a quota throttles the client or a leader changes.
-
-**Cause.** `OffsetAudit.hasAll` returns false if a fetch brings no batch, as it may from a new leader whose high watermark trails. That is a needless gap. A throttled fetch may have no topic at all, and `getFirst()` then throws. A look only tries again, but in `StartOffsets.recall` that is no `RetriableException`, and ends the relay. Both rest on the model's memory of how brokers answer.
-
-**Fix.** Throw a retriable exception for an answer with no topic, or with no batch and no error.
+It is fixed, as [N8722](bugs/N8722-an-empty-fetch-counted-as-a-loss.md).
 
 ### 5. Smaller ones
 
