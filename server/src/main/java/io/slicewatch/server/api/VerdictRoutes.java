@@ -117,7 +117,8 @@ final class VerdictRoutes {
       from = Math.max(from, page.next());
       hasCursor = from > 0;
       ahead = Math.max(ahead, page.ahead());
-    } while (page.batches().isEmpty() && untilNs - System.nanoTime() > 0);
+      // A read may find no verdict before the end, as when it stops where a failover cut the log.
+    } while (page.batches().isEmpty() && (from < page.end() || untilNs - System.nanoTime() > 0));
 
     if (!page.batches().isEmpty() && page.next() >= page.end()) {
       endSeen = page.next();
