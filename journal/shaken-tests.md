@@ -1,6 +1,6 @@
 # Tests under `shake`, before 0.5.0
 
-These are all the runs that one model made to see whether [N7102](bugs/N7102-tests-that-counted-on-a-quick-machine.md)'s fixes hold. Two failed. A case of `SecuredClusterTest` was then changed as that file says, and run once more. The second run of `NotificationsTest` failed for [a cause that is not traced](bugs/N8653-an-alerts-link-gave-an-empty-page.md).
+These are all the runs that one model made to see whether [N7102](bugs/N7102-tests-that-counted-on-a-quick-machine.md)'s fixes hold. Two failed. A case of `SecuredClusterTest` was then changed as that file says, and run once more. The second run of `NotificationsTest` led to [a fix in the product](bugs/N8653-an-alerts-link-gave-an-empty-page.md), and another model made [the runs after it](#after-the-fix-of-n8653).
 
 Each class ran under its own `.ci/shake --hogs 2`, on four cores that it shared with up to five others. The classes that had failed ran three to five at a time, so with six to ten busy loops, as when they failed.
 The machine has 32 cores, and the load is that of all its work at a run's end. `shake` pauses one process at a time, and Maven and its shells are among them, so not every pause meets the product.
@@ -85,6 +85,16 @@ One pass shows little about a rare failure. The date was not moved on for `OldDa
 | `UpAndNodeTest` | 35c6abf4 | 260 of 0.3 to 2 s | 15 | 775 s | 34 | passed |
 
 The runs of one case of `KafkaTest` and of `SecuredClusterTest` had those tests' changes, which were not yet committed.
+
+## After the fix of N8653
+
+These ran one at a time on four cores. `NotificationsTest` had the seed with which it had failed.
+
+| Class | Commit | Busy loops | Pauses | Cases | Took | Load | Result |
+|---|---|---|---|---|---|---|---|
+| `NotificationsTest` | 7269b254 | 2 | 11 of 1 to 3 s | 2 | 61 s | 96 | passed |
+| `PagesAcrossFailoverTest` | 7269b254 | 6 | 11 of 0.3 to 2 s | 1 | 27 s | 119 | passed |
+| `PagesAcrossFailoverTest` | 7269b254 | 2 | 6 of 1 to 3 s | 1 | 19 s | 139 | passed |
 
 ## Not shaken
 

@@ -52,6 +52,6 @@ class PagesAcrossFailoverTest {
   }
 
   private static Described.Reply answered(Supplier<Described.Reply> request) {
-    return eventually(request::get, reply -> reply.status() != 503);
+    return eventually(request, reply -> reply.status() != 503);
   }
 }
