@@ -799,7 +799,7 @@ read only by its author.
 | [N8650](N8650-the-wait-for-a-lost-probe-overran.md) | fixed | after one lost probe, rules waited up to 0.2 s longer than the manual says |
 | [N8651](N8651-a-wrong-vouch-blamed-before-its-gap.md) | fixed | after a wrong vouch, a shard reported violations before it had their gap |
 | [N8652](N8652-the-fault-check-doubted-a-true-mass-loss.md) | fixed | the fault check did not believe a mass loss that ended after its last drop |
-| [N8653](N8653-an-alerts-link-gave-an-empty-page.md) | open | under pauses, an alert's link once gave an empty page of verdicts |
+| [N8653](N8653-an-alerts-link-gave-an-empty-page.md) | fixed | a cursor from before a failover gave an empty page, though a verdict lay after it |
 | [N7700](N7700-retry-counts-part-of-a-record-twice.md) | fixed | an OpenTelemetry retry counted part of a record twice |
 | [N7701](N7701-live-spool-is-adopted.md) | fixed | a live Java emitter's spool was adopted once its lock was deleted |
 | [N7702](N7702-live-hosts-retires-too-much.md) | fixed | `sources retire --live-hosts` retired bridges, and sources of listed places |
@@ -830,7 +830,7 @@ read only by its author.
 | [N8409](N8409-a-moved-newcomers-tail-starts-in-1970.md) | fixed | a lost host's gap started in 1970, and withdrew every stored violation of its types |
 | [N8410](N8410-the-oracle-ignored-an-overflow-at-a-windows-edge.md) | fixed | the oracle ignored an overflow that a window's edge allows |
 | [N8411](N8411-a-new-lanes-tail-file-hides-what-is-kept.md) | fixed | a loss of power just after a lane was added hid all earlier events from backtests |
-| [N8412](N8412-twins-go-back-while-catching-up.md) | open | under strain and faults, copies stand still or go back while they catch up |
+| [N8412](N8412-twins-go-back-while-catching-up.md) | fixed | under strain and faults, copies stand still or go back while they catch up |
 | [N8251](N8251-a-damaged-head-gives-up-a-restored-lane.md) | fixed | after a restore, one damaged head gave up a whole lane |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
 | [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
@@ -928,3 +928,6 @@ read only by its author.
 | [N8560](N8560-a-dropped-events-bound-was-not-weighed.md) | fixed | a guard on `time` ignored the bound of a dropped event, and gave a false violation |
 | [N8561](N8561-a-respelled-condition-breaks-the-hand-over.md) | fixed | a rule is given up at an edit, if a literal in its origin's `if` was respelled before |
 | [N8730](N8730-a-test-of-memory-counted-running-versions.md) | fixed | a test of the heap that edits take counted the versions that still ran |
+| [N8720](N8720-a-new-type-reached-back-to-the-first-wait.md) | fixed | a new type of a client that is always late withdrew old violations |
+| [N8721](N8721-old-verdicts-kept-tiles-off-a-disk.md) | fixed | a rule was suspended while old verdicts held the disk |
+| [N8722](N8722-an-empty-fetch-counted-as-a-loss.md) | fixed | Kafka's audit took an empty answer for a loss, or failed on it |
