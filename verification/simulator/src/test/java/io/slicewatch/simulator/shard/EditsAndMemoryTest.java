@@ -49,14 +49,19 @@ class EditsAndMemoryTest {
   @Test
   void aNodeKeepsNoOldProgramAndNoLinesOfAVersionThatHasStopped() throws JMException {
     shop.emit("pay", Map.of("id", "twice"));
-    long beforeBytes = heapAfterEdits(10);
+    long earlyBytes = heapAfterEdits(10);
+    long beforeBytes = heapOnceSettled();
 
-    long grownBytes = heapAfterEdits(EDITS) - beforeBytes;
+    long grownAtOnceBytes = heapAfterEdits(EDITS) - earlyBytes;
+    long grownBytes = heapOnceSettled() - beforeBytes;
 
     assertThat(grownBytes / (NODES * RULES * EDITS))
         .as("bytes for each version")
         .isPositive()
         .isLessThan(12 << 10);
+    assertThat(grownAtOnceBytes / (NODES * RULES * EDITS))
+        .as("the same with the lines of those that ran at the last edit")
+        .isLessThan(20 << 10);
     shop.emit("pay", Map.of("id", "twice"));
     rig.run(3);
     assertThat(rig.violated("once", "id")).containsExactly("twice");
@@ -134,16 +139,28 @@ class EditsAndMemoryTest {
     assertThat(programs.stream().filter(program -> program.get() != null).count())
         .as("programs on the heap")
         .isLessThanOrEqualTo(2);
-    // A node keeps its last two programs, with the lines of the versions that still ran in them.
-    // How many did depends on timing, so two edits of another file leave it none but the newest.
+    return heapBytes();
+  }
+
+  /**
+   * A node keeps its last two programs, with the lines of the versions that still ran in them. How
+   * many did depends on timing, so two edits of another file leave it none but the newest.
+   */
+  private long heapOnceSettled() throws JMException {
     for (int i = 0; i < 2; i++) {
       Map<String, String> files =
-          Map.of("other", "rule other per id { state s { on pay fail \"" + (count + i) + "\" } }");
+          Map.of(
+              "other",
+              "rule other per id { state s { on pay fail \"" + (programs.size() + i) + "\" } }");
       assertThat(rig.operator.await(new OperatorRequest.ApplyRules(files, true, false)))
           .containsInstanceOf(OperatorReply.Applied.class);
       rig.play(20, 1, each -> shop.emit("e", Map.of("id", "other-" + each)));
     }
     rig.run(30);
+    return heapBytes();
+  }
+
+  private long heapBytes() throws JMException {
     return liveBytes()
         - rig.cluster.hosts().stream().mapToLong(host -> host.disk().heapBytes()).sum();
   }
