@@ -20,3 +20,5 @@ Input stalled after about 8,000 instances without the fix, and 11,000 with it. T
 **Cost.** On such a disk, verdicts lose half of the state's growth at once, and not after an hour.
 
 **Left.** The verdict log waits 10 s for a roomier disk before it deletes any. Tiles that grow by over 50 MB a second may have to wait for some of that.
+
+**A second reader,** a model, found the test's smaller state justified, since the first could not fit above the documented floor. It would have the test also demand that nothing is dropped, and that verdicts shrank. That is not done.

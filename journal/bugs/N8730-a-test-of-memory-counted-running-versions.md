@@ -12,3 +12,6 @@ The older program had 61 such versions at both measurements in a build that pass
 **Fix.** Before each measurement the test edits another file twice, so both programs have only the newest versions. The bound and the ten rules' edits are the same.
 
 **Test.** It now measures 11,439 to 11,445 bytes on three builds, two of which have that commit. With a planted bug that makes the lines of stopped versions, it measures 62,759, and fails.
+
+**A second reader,** a model, found that the two further edits hide a leak that only an edit of the same rule causes. So the heap is also bounded just after the edits, at 20 KiB, which allows for the timing. That measures 12,160 bytes, and 63,268 with such a leak planted.
+A leak of that kind of under 8 KiB a version would pass. The reader also noted that ten average versions explain only about half of the excess. The extra ones are the oldest, which have the most successors spliced in, but their size was not measured.
