@@ -276,6 +276,20 @@ public final class EventBlock {
     return (flags[event] & LATE) != 0 && originalTimesNs[event] != timesNs[event];
   }
 
+  /**
+   * Whether a rule takes an event through a route, or has stopped within the event's bound. Then
+   * only races need it, since it may have come before one of the rule's last steps.
+   */
+  public boolean bearsOn(Route route, int event) {
+    long untilNs = route.untilNs();
+    return route.appliesAt(timesNs[event])
+        || (untilNs == route.rule().untilNs()
+            && route.fromNs() < untilNs
+            && (flags[event] & LATE) == 0
+            && earliestNs(event) < untilNs
+            && untilNs <= timesNs[event]);
+  }
+
   /** Returns the earliest time at which an event can truly have happened. */
   public long earliestNs(int event) {
     return timesNs[event] - earlyNs[event];

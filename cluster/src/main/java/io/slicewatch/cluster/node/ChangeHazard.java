@@ -2,6 +2,8 @@ package io.slicewatch.cluster.node;
 
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.InheritedLookups;
 import io.slicewatch.rules.LongerTotals;
@@ -85,19 +87,33 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
             + " long as it remembers. Or pass --fresh, and counts start again from nothing.");
   }
 
-  /** See {@link InheritedLookups}. Only the newest text hands its look-ups on. */
+  /** See {@link InheritedLookups}. */
   static ChangeHazard ofLackingOrigins(Program present, RuleSet before, RuleSet after) {
     return new ChangeHazard(
-        changedRules(
-            present,
-            before,
-            after,
-            (old, next) ->
-                old.equals(present.rulesNamed(next.name()).getLast().latestText())
-                    && InheritedLookups.areLacking(old, next)),
+        changedRules(present, before, after, ifNewest(present, InheritedLookups::areLacking)),
         "a look-up would need what the old text has not kept, so a key could break both texts and get no verdict, after this edit of",
         "Add the new text under another name, and remove the old one once the new has run for as"
             + " long as its look-ups reach. Or pass --fresh, and it starts with nothing to look up.");
+  }
+
+  /** A copy on release 0.4.0 hands no look-ups on, and its twin may come to take its state. */
+  static ChangeHazard ofOlderNodes(ClusterMap map, Program present, RuleSet before, RuleSet after) {
+    boolean isMixed =
+        map.members().stream()
+            .mapToInt(member -> member.abilities().level())
+            .anyMatch(level -> level > 0 && level < Release.FOURTH_LEVEL);
+    return new ChangeHazard(
+        isMixed
+            ? changedRules(present, before, after, ifNewest(present, InheritedLookups::arePossible))
+            : List.of(),
+        "a node still runs an older release, which would forget what there is to look up, after this edit of",
+        "First upgrade every node. Or pass --fresh, and the new text starts with nothing to look up.");
+  }
+
+  /** Only the newest text hands its look-ups on. */
+  private static BiPredicate<Rule, Rule> ifNewest(Program present, BiPredicate<Rule, Rule> test) {
+    return (old, next) ->
+        old.equals(present.rulesNamed(next.name()).getLast().latestText()) && test.test(old, next);
   }
 
   /** An old text would read another record or member than before, with no gap. */

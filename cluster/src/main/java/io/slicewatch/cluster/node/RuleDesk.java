@@ -223,6 +223,7 @@ public final class RuleDesk implements Actor {
       ChangeHazard.ofEndlessTotals(programs.latest(map), before, after).refuse();
       ChangeHazard.ofLongerTotals(programs.latest(map), before, after).refuse();
       ChangeHazard.ofLackingOrigins(programs.latest(map), before, after).refuse();
+      ChangeHazard.ofOlderNodes(map, programs.latest(map), before, after).refuse();
     }
     job = started;
     boolean renames = !before.events().keySet().equals(after.events().keySet());

@@ -489,7 +489,7 @@ final class Case {
     for (int level = 0; level < base.length; level++) {
       if (step.trigger() == Step.TIMER
           || RuleShape.inside(shape.mask(step.trigger()), shape.levels[level])) {
-        Outcome here = attempt(step, level);
+        Outcome here = attempt(step, level, inRows);
         nextPossible[level] = after(step, level, here, inRows);
         if (inRows) {
           nextBase[level] = Belief.of(here.inRow.to().owing(0));
@@ -517,16 +517,19 @@ final class Case {
   /** Returns what a step would do to the binding's own instance. */
   Outcome attempt(Step step) {
     int level = shape.levelOf(binding.mask());
-    return level < 0 ? Outcome.NOTHING : attempt(step, level);
+    return level < 0 ? Outcome.NOTHING : attempt(step, level, true);
   }
 
-  private Outcome attempt(Step step, int level) {
+  /** The search for races weighs guards against the clocks only for the steps of the rows. */
+  private Outcome attempt(Step step, int level, boolean isAccepted) {
     List<Move> inRows = moves(step, base, level);
-    boolean isSame = Arrays.equals(base, 0, level + 1, possible, 0, level + 1);
+    boolean wasAstray = !drops.isEmpty() && isAstray();
+    long errorNs = shape.readsTime && (wasAstray || !isAccepted) ? stepErrors.errorNs() : 0;
+    boolean isSame = errorNs == 0 && Arrays.equals(base, 0, level + 1, possible, 0, level + 1);
     return new Outcome(
         inRows.getFirst(),
-        isSame ? inRows : moves(step, possible, level),
-        !drops.isEmpty() && isAstray());
+        isSame ? inRows : moves(errorNs == 0 ? step : step.withError(errorNs), possible, level),
+        wasAstray);
   }
 
   List<Move> moves(Step step, Belief[] chain, int level) {

@@ -32,16 +32,27 @@ public final class IntervalEvaluator {
   record Branches(@Nullable Facts ifTrue, @Nullable Facts ifFalse) {
     private static final Branches NEITHER = new Branches(null, null);
 
+    boolean isDecided() {
+      return (ifTrue == null) != (ifFalse == null);
+    }
+
     Branches negated() {
       return new Branches(/* ifTrue= */ ifFalse, /* ifFalse= */ ifTrue);
     }
   }
 
   private final Value timeNs;
+  private final Value placeNs;
   private boolean mayOverflow;
 
   public IntervalEvaluator(Value timeNs) {
+    this(timeNs, timeNs);
+  }
+
+  /** {@code placeNs} is the step's time in the trace, which decides whether an edit is in force. */
+  public IntervalEvaluator(Value timeNs, Value placeNs) {
     this.timeNs = timeNs;
+    this.placeNs = placeNs;
   }
 
   /**
@@ -61,7 +72,7 @@ public final class IntervalEvaluator {
       case Expr.Time _ -> timeNs;
       case Expr.InForce edit ->
           Value.between(
-              timeNs.low() >= edit.fromNs() ? 1 : 0, timeNs.high() >= edit.fromNs() ? 1 : 0);
+              placeNs.low() >= edit.fromNs() ? 1 : 0, placeNs.high() >= edit.fromNs() ? 1 : 0);
       case Expr.Round round -> rounded(round, facts);
       case Expr.During during -> shown(during, facts);
       case Expr.Abs abs -> size(abs, facts);
@@ -89,7 +100,7 @@ public final class IntervalEvaluator {
   }
 
   /** Does the same for a variable of a type, which may widen an int. */
-  @Nullable Value valueAs(FieldType type, Expr expr, Facts facts) {
+  public @Nullable Value valueAs(FieldType type, Expr expr, Facts facts) {
     return type == FieldType.DECIMAL && expr.type() == FieldType.INT
         ? arithmetic(Operator.ADD, new Expr.DecimalLiteral(0), expr, facts)
         : value(expr, facts);

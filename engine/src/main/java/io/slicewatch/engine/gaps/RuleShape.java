@@ -1,6 +1,7 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Instance;
+import io.slicewatch.rules.ast.ClockUse;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Transition;
@@ -63,6 +64,8 @@ public final class RuleShape {
   /** Whether a guard does. */
   final boolean testsTime;
 
+  final ClockUse clock;
+
   /** Whether a line that fails may leave its instance alive. */
   final boolean mayOutliveFailure;
 
@@ -120,6 +123,7 @@ public final class RuleShape {
         .flatMap(line -> Stream.ofNullable(line.guard()))
         .forEach(guard -> guard.forEach(parts::add));
     this.testsTime = parts.stream().anyMatch(Expr.Time.class::isInstance);
+    this.clock = new ClockUse(version.written());
     all.forEach(line -> line.forEachExpr(parts::add));
     this.readsTime =
         parts.stream().anyMatch(Expr.Time.class::isInstance)

@@ -1,7 +1,6 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.IntervalEvaluator.Branches;
 import io.slicewatch.engine.gaps.IntervalEvaluator.Facts;
 import io.slicewatch.rules.ast.Deadline;
@@ -20,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param trigger the event's trigger, or {@link #TIMER}
  * @param fields those that are known
+ * @param errorNs how far guards may find its time, and each stored one, to be off
  */
-record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeNs, Count count) {
+record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeNs, Count count, long errorNs) {
   static final int TIMER = -1;
 
   /** How many such steps one stands for. */
@@ -30,6 +30,10 @@ record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeN
     /** A dropped record, which may have failed its event's {@code if}. */
     AT_MOST_ONE,
     ANY
+  }
+
+  Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeNs, Count count) {
+    this(shape, trigger, fields, timeNs, count, 0);
   }
 
   /** An event of which only the time is known. */
@@ -54,6 +58,10 @@ record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeN
     boolean isSure = block.flags(event) == 0 || route.type().declaration().condition() == null;
     Count count = isSure ? Count.ONE : Count.AT_MOST_ONE;
     return new Step(shape, route.trigger(), fields, Value.of(block.timeNs(event)), count);
+  }
+
+  Step withError(long worstNs) {
+    return new Step(shape, trigger, fields, timeNs, count, worstNs);
   }
 
   /**
@@ -101,11 +109,9 @@ record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeN
   }
 
   /** Whether a move of this step that fails would do so if the step's time were off by so much. */
-  boolean failsDespite(long errorNs, Move failing) {
-    Value times =
-        Value.between(Times.plus(timeNs.low(), -errorNs), Times.plus(timeNs.high(), errorNs));
+  boolean failsDespite(long byNs, Move failing) {
     List<Move> moves = new ArrayList<>();
-    new Step(shape, trigger, fields, times, count)
+    new Step(shape, trigger, fields, timeNs.widened(byNs), count)
         .moveLive(new World(failing.from(), failing.before(), World.NO_DEADLINE, null), moves);
     return moves.stream().allMatch(Move::fails);
   }
@@ -147,6 +153,9 @@ record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeN
       Expr guard = lines[i].source().guard();
       Branches branches =
           guard == null ? new Branches(untaken, null) : intervalEvaluator.test(guard, untaken);
+      if (guard != null && branches.isDecided() && isTooCloseToCall(guard, untaken)) {
+        branches = new Branches(untaken, untaken);
+      }
       Facts facts = branches.ifTrue();
       Move move = facts == null ? null : take(lines[i], world, facts, intervalEvaluator);
       if (move != null) {
@@ -168,6 +177,22 @@ record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeN
               World.OVERFLOWED.restingOn(world.cause()),
               false));
     }
+  }
+
+  /** Whether the errors of clocks may decide a guard. That of a measure is not known here. */
+  private boolean isTooCloseToCall(Expr guard, Facts stamped) {
+    if (errorNs == 0 || !shape.clock.hasWrittenTest(guard)) {
+      return false;
+    }
+    Value[] variables = stamped.variables().clone();
+    for (int i : shape.clock.inexactVariables()) {
+      variables[i] =
+          shape.clock.isInstant(i)
+              ? variables[i].asInstant(errorNs)
+              : Value.any(shape.version.variables().type(i));
+    }
+    IntervalEvaluator evaluator = new IntervalEvaluator(timeNs.widened(errorNs), timeNs);
+    return Value.EITHER.equals(evaluator.value(guard, new Facts(variables, stamped.fields())));
   }
 
   /** Returns the move along a line, or null if it must overflow. */

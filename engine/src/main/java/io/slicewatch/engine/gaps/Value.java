@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.Times;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.RoutedType;
@@ -28,7 +29,7 @@ public record Value(long low, long high, String text) {
     return between(number, number);
   }
 
-  static Value of(String text) {
+  public static Value of(String text) {
     return new Value(0, 0, text);
   }
 
@@ -80,6 +81,16 @@ public record Value(long low, long high, String text) {
   /** Adds a duration to a time, and stops at the end of time. */
   static long later(long timeNs, long durationNs) {
     return timeNs > Long.MAX_VALUE - durationNs ? Long.MAX_VALUE : timeNs + durationNs;
+  }
+
+  /** This range, and so much more at each end. */
+  Value widened(long by) {
+    return between(Times.plus(low, -by), Times.plus(high, by));
+  }
+
+  /** What a stored time may truly have been. One that is not above zero stands for "never". */
+  public Value asInstant(long errorNs) {
+    return high <= 0 ? this : widened(errorNs);
   }
 
   public boolean isExact() {

@@ -140,7 +140,7 @@ final class JoinLayout {
     long timeNs = block.timeNs(event);
     int flags = block.flags(event);
     for (Route input : inputs) {
-      if (input.appliesAt(timeNs)
+      if (block.bearsOn(input, event)
           || ((flags & EventBlock.LATE) != 0
               && input.takesLateNews(timeNs, block.originalTimeNs(event)))) {
         return flags == 0
@@ -196,7 +196,7 @@ final class JoinLayout {
    * do not get it.
    */
   byte @Nullable [] encode(JoinedEvent joined, EventBlock block) {
-    if (triggers.isEmpty() || !joined.input.appliesAt(joined.placeNs)) {
+    if (triggers.isEmpty() || !block.bearsOn(joined.input, joined.index)) {
       return null;
     }
     int traceOffset = block.traceOffset(joined.index);

@@ -5,6 +5,7 @@ import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.engine.windows.OpenEntries;
+import io.slicewatch.rules.InheritedLookups;
 import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.wire.Protocol;
@@ -253,7 +254,7 @@ final class LookupTable {
    * #save}.
    */
   void inherit(LookupTable old, long editNs, Runnable relief) {
-    int[] cells = lookup.taken().stream().mapToInt(old.lookup.taken()::indexOf).toArray();
+    int[] cells = lookup.taken().stream().mapToInt(field -> InheritedLookups.indexInOld(old.lookup, field)).toArray();
     Consumer<KeyOrigins> taker =
         kept -> {
           List<Origin> origins =

@@ -210,7 +210,7 @@ final class MatchDoubts {
         mark(binding, markOf(binding, event.placeNs), event.placeNs);
       }
     }
-    if (event.needsMatch() && !event.isLate) {
+    if (event.needsMatch() && !event.isLate && event.input.appliesAt(event.placeNs)) {
       lastAskedNs = Math.max(lastAskedNs, event.time.latestNs());
       reports.tell(event);
       Mark own = markOf(event);

@@ -81,6 +81,11 @@ final class BatchWriter {
     return tagNs != Tags.NONE && !isTagInherited;
   }
 
+  /** How long before their times the next events may truly have happened. */
+  long earlyNs() {
+    return bounds >>> 32;
+  }
+
   private static boolean isPackable(int boundNs) {
     return PackedBounds.unpack(PackedBounds.pack(boundNs)) == boundNs;
   }

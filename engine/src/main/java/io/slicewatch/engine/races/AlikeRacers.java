@@ -1,6 +1,6 @@
 package io.slicewatch.engine.races;
 
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * Racing events that cannot be told apart are taken in the trace's order alone. So in another order
@@ -51,12 +51,12 @@ final class AlikeRacers {
   }
 
   /**
-   * Whether an event's step fails at both ends of the time in which it may have been taken.
+   * Whether an event's step fails throughout the time in which it may have been taken.
    *
    * @param errorNs how far the time since a stored one may be off, for the event itself
-   * @param failsIfShifted whether it does when its time is shifted by so much
+   * @param failsIfShifted whether it does when its time is shifted by any amount in a span
    */
-  boolean allFail(int index, long errorNs, LongPredicate failsIfShifted) {
+  boolean allFail(int index, long errorNs, Predicate<Span> failsIfShifted) {
     SliceEvent event = margins.slice.get(index);
     Span own = Span.around(event.timeNs(), event.errorNs());
     Span any =
@@ -65,9 +65,9 @@ final class AlikeRacers {
             : new Span(
                 Math.min(own.firstNs(), writtenFromNs[index]),
                 Math.max(own.lastNs(), writtenByNs[index]));
-    if (!failsAtEnds(own, own, errorNs, failsIfShifted)) {
+    if (!failsWithin(own, own, errorNs, failsIfShifted)) {
       return false;
-    } else if (any.equals(own) || failsAtEnds(own, any, errorNs, failsIfShifted)) {
+    } else if (any.equals(own) || failsWithin(own, any, errorNs, failsIfShifted)) {
       return true;
     }
     Span alike = own;
@@ -80,13 +80,12 @@ final class AlikeRacers {
               : Math.min(own.firstNs(), span.firstNs());
       alike = alike.hull(new Span(endNs, endNs));
     }
-    return failsAtEnds(own, alike, errorNs, failsIfShifted);
+    return failsWithin(own, alike, errorNs, failsIfShifted);
   }
 
-  private static boolean failsAtEnds(
-      Span own, Span wider, long errorNs, LongPredicate failsIfShifted) {
-    return failsIfShifted.test(wider.firstNs() - own.firstNs() - errorNs)
-        && failsIfShifted.test(wider.lastNs() - own.lastNs() + errorNs);
+  private static boolean failsWithin(
+      Span own, Span wider, long errorNs, Predicate<Span> failsIfShifted) {
+    return failsIfShifted.test(new Span(wider.firstNs() - own.firstNs() - errorNs, wider.lastNs() - own.lastNs() + errorNs));
   }
 
   private boolean standsFor(SliceEvent other, SliceEvent event) {

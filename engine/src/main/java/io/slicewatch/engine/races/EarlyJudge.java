@@ -75,7 +75,7 @@ public final class EarlyJudge {
     for (int event = 0; event < known.size(); event++) {
       for (Route route : engine.program().type(known.type(event)).routes()) {
         if (route.rule().index() == rule
-            && route.appliesAt(known.timeNs(event))
+            && known.bearsOn(route, event)
             && binding.contains(Binding.of(route, known, event))) {
           events.add(SliceEvent.of(route, engine.sources(), known, event));
         }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * One instance, or its absence, as an immutable value.
  *
  * @param state its index, {@link StepState#ABSENT} or {@link StepState#FROZEN}
- * @param variables packed one after another, and then perhaps {@link #INEXACT} plus a grade. It is
- *     null if they could be anything
+ * @param variables packed one after another, then perhaps the ranges of a {@link RangedStep}, and
+ *     then perhaps {@link #INEXACT} plus a grade. It is null if they could be anything
  */
 record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
   static final byte[] NO_VARIABLES = {};

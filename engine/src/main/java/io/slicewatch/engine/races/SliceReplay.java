@@ -1,6 +1,7 @@
 package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.races.Orders.Outcome;
+import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -268,7 +269,8 @@ final class SliceReplay {
         && trace.earliestTimerNs() >= span.lastNs()
         && !steps.dependsOnClock(trace, first)) {
       // What a lost event does in its own place is for the reasoning about gaps.
-      List<Scenario> ifTaken = first.isLost() ? steps.event(trace, first) : List.of();
+      boolean hasOtherEffect = first.isLost() || first.straddledNs() != Timer.NEVER;
+      List<Scenario> ifTaken = hasOtherEffect ? steps.event(trace, first) : List.of();
       takeInTrace(first);
       return ifTaken;
     }

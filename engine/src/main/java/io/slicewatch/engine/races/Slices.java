@@ -63,7 +63,7 @@ final class Slices {
         if (route.rule().index() == rule.index()
             && use.mask() == keys.mask()
             && routes.test(route)
-            && route.appliesAt(block.timeNs(event))
+            && block.bearsOn(route, event)
             && Binding.of(route, block, event).contains(keys)) {
           matches.add(new Match(event, route));
         }

@@ -6,6 +6,7 @@ import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.SpillingMap;
+import io.slicewatch.rules.ast.ClockUse;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
@@ -87,7 +88,8 @@ final class StoredTimes {
     long spanNs = timersStore ? Times.plus(totalNs, waitsNs(timed)) : totalNs;
     this.memoryNs =
         Math.max(keepsErrors ? DAY_NS : 0, Times.plus(spanNs, 2 * Protocol.MAX_ERROR_NS));
-    boolean testsTime = lines.stream().anyMatch(on -> Formulas.reads(on.guard(), Expr.Time.class));
+    ClockUse clock = new ClockUse(text);
+    boolean testsTime = lines.stream().anyMatch(on -> clock.hasTest(on.guard()));
     for (Transition line : testsTime || decidesDeadlines ? lines : List.<Transition>of()) {
       boolean startsTimer = line.target() >= 0 && timed.contains(text.states().get(line.target()));
       if (line.storesTime() || (timersStore && startsTimer)) {
@@ -208,6 +210,7 @@ final class StoredTimes {
                 || (part instanceof Expr.Binary product
                     && product.operator() == Expr.Operator.MULTIPLY);
     return decidesDeadlines(text)
+        || new ClockUse(text).weighsVariables()
         || parts(text).stream().noneMatch(StoredTimes::isDuration)
         || sets.stream()
             .anyMatch(

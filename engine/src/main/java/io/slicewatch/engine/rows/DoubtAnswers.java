@@ -6,8 +6,10 @@ import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.OtherDoubts;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RaceFacts;
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.windows.Windows;
@@ -16,7 +18,7 @@ import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
 
 /** Answers the questions of {@code gaps} about one engine's races, windows and look-ups. */
-record DoubtAnswers(Races races, Windows windows, Lookups lookups) implements OtherDoubts {
+record DoubtAnswers(Sources sources, Races races, Windows windows, Lookups lookups) implements OtherDoubts {
   @Override
   public RaceFacts races(int rule) {
     return races.facts(rule);
@@ -36,6 +38,8 @@ record DoubtAnswers(Races races, Windows windows, Lookups lookups) implements Ot
   public IndirectDoubt ofEvent(
       Binding binding, Route route, EventBlock block, int event, long latestNs) {
     RuleVersion rule = route.rule();
+    VerdictId id = Verdicts.id(Verdict.Kind.VIOLATION, binding, route, sources, block, event);
+    boolean mayBeAnothers = races(rule.index()).matchedByNs(id) != Long.MIN_VALUE;
     IndirectDoubt doubt =
         rule.hasWindows()
             ? windows.doubt(
@@ -44,7 +48,7 @@ record DoubtAnswers(Races races, Windows windows, Lookups lookups) implements Ot
                 Windows.stepOf(block, event, route),
                 block.timeNs(event),
                 latestNs,
-                block.source(event))
+                mayBeAnothers ? null : block.source(event))
             : IndirectDoubt.NONE;
     return rule.hasLookups()
         ? doubt.and(lookups.doubt(rule.index(), binding, block, event, latestNs))

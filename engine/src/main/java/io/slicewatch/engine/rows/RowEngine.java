@@ -99,7 +99,7 @@ public final class RowEngine implements Engine {
     this.watchedRules = new WatchedRules(new Doubts(this, range, races));
     this.lookups = new Lookups(this, watchedRules.hooks, races, windows, stepDigests);
     this.oldDismissals = new OldDismissals(watchedRules.hooks, windows);
-    this.others = new DoubtAnswers(races, windows, lookups);
+    this.others = new DoubtAnswers(sources, races, windows, lookups);
     store.doubtBytes =
         () -> watchedRules.hooks.bytes() + races.bytes() + windows.bytes() + lookups.bytes();
     Stepper stepper =

@@ -196,7 +196,7 @@ final class RuleWindows {
   private static boolean takes(Route route, EventBlock block, int event) {
     return route.type().index() == block.type(event)
         && route.hasWindows()
-        && route.appliesAt(block.timeNs(event));
+        && block.bearsOn(route, event);
   }
 
   /** Fills {@link #offsets}, and returns where the event's fields end. */
@@ -514,7 +514,7 @@ final class RuleWindows {
       return false;
     }
     Stream<WindowStep> racers =
-        step != null
+        step != null && source != null
             ? new StepRanges(plan, step).laterRacers()
             : owner.steps.subList(owner.reached, owner.steps.size()).stream()
                 .takeWhile(later -> later.timeNs - owner.worstErrorNs < latestNs)

@@ -101,7 +101,8 @@ public final class Windows {
    *
    * @param step null for a deadline, or for an event that binds only some parameters
    * @param latestNs the last moment at which that may truly have come
-   * @param source that of the event, or null for a deadline
+   * @param source that of the event, or null for a deadline, and where another order has the
+   *     failure at another step
    */
   public IndirectDoubt doubt(
       int rule,

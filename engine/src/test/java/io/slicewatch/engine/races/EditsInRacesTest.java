@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Steps within their error bounds of an edit, which is at 1,000 ms. */
@@ -55,6 +56,49 @@ final class EditsInRacesTest {
             attempt(gains ? 997 : 1003, "a"));
 
     assertThat(verdicts).extracting(Verdict::message).containsExactly("too many");
+  }
+
+  /** The payment is stamped after the change, and may have come before the failure and both. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          expect ship only after pay within 10s
+          state s { on ship fail "x" -> done  on pay -> paid } state paid { after 9s -> done }
+          window paid = count(pay) in any 9s state s { on ship if paid == 0 fail "x" }
+          state s { on ship fail "x" -> done  on paying -> paid } state paid { after 9s -> done }
+          """)
+  void aRacerThatIsStampedAfterAChangeMaySpareAFailureBeforeIt(String body) {
+    String events =
+        "event ship(k: key) event login(k: key, j: key) event pay(k: key)"
+            + " event paying(j: key) with k from last login by j within 1h ";
+    String before = events + "rule r per k { " + body + " }";
+    String changed = events + "rule r per k { expect pay at most once in any 1s }";
+
+    for (String after : List.of(changed, events)) {
+      assertThat(failures(edited(before, after), 1010)).containsExactly("suspect");
+      assertThat(failures(edited(before, after), 1045)).containsExactly("violation");
+    }
+  }
+
+  private static List<String> failures(Program program, long paidMs) {
+    List<Stamped> events =
+        List.of(
+            event(100, 0, "login"),
+            event(990, 0, "ship"),
+            event(paidMs, 50, "pay"),
+            event(paidMs, 50, "paying"));
+    return new RacingShards(program, events, START_NS + 30_000L * MS, 1)
+        .whole().verdicts.stream()
+            .filter(verdict -> verdict.isViolation() || verdict.suspect())
+            .map(verdict -> verdict.suspect() ? "suspect" : "violation")
+            .toList();
+  }
+
+  private static Stamped event(long ms, int boundMs, String type) {
+    TraceEvent event = TraceEvent.of(type, type, START_NS + ms * MS, Map.of("k", "k1", "j", "j1"));
+    return new Stamped(event, boundMs * MS, boundMs * MS, Tags.NONE);
   }
 
   @Test

@@ -598,4 +598,17 @@ final class IndirectDoubtTest extends StampedScenarios {
 
     assertThat(stepDigest(rules, 9000)).isNotEqualTo(ifOrdered);
   }
+
+  /** If the 8 came last, `c` met a sum of 3 and ended the instance. */
+  @ParameterizedTest
+  @CsvSource({"1010, suspect", "1100, violation"})
+  void aReaderThatFollowsAFailureMayPrecedeTheRivalThatWouldFailInstead(int readMs, String kind) {
+    emit(1000, 50, "x", "a", 8);
+    emit(1005, 0, "y", "a", 3);
+    emit(readMs, 0, "y", "c");
+    String body =
+        "window w = sum(a.n) in any 2s state s { on a -> t } state t { on a fail \"x\" on c if w < 7 -> done }";
+
+    assertThat(failures(rule(body))).containsExactly(kind + " 1005");
+  }
 }

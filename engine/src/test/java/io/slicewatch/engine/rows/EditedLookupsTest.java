@@ -116,6 +116,27 @@ class EditedLookupsTest extends EditScenario {
     assertThat(alerts(driver)).singleElement().asString().endsWith(" early 13");
   }
 
+  @Test
+  void andAfterAFieldIsTakenUnderAnotherName() {
+    String text =
+        """
+        event open(session: key, user: key, least: int, most: int)
+        event use(session: key, size: int) with user, %s from last open by session within 1m
+        rule r per user { state start { on use if %s fail "over" } }
+        """;
+    history.add(
+        AppliedRules.always(
+            RuleSet.compile(text.formatted("least, most", "size > most and size > least"))));
+    EngineDriver driver = driverOfHistory();
+    driver.emit(SECOND, "open", "session", "s", "user", "early", "least", 1L, "most", 5L);
+    String renamed = text.formatted("most as least", "size > least");
+    edit(driver, 10, RuleSet.compile(renamed), Set.of("open", "use"));
+    driver.emit(12 * SECOND, "use", "session", "s", "size", 3L);
+    driver.emit(13 * SECOND, "use", "session", "s", "size", 6L);
+
+    assertThat(alerts(driver)).containsExactly("suspect early 13");
+  }
+
   private EngineDriver begin(String body) {
     history.add(AppliedRules.always(rule(body)));
     return driverOfHistory();

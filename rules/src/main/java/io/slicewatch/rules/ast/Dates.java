@@ -142,7 +142,7 @@ public final class Dates {
   }
 
   /** A variable's first value, such as 0, stands for "never" and not for a date. */
-  private static boolean isUnsetMark(Expr expr, Expr comparedWith) {
+  static boolean isUnsetMark(Expr expr, Expr comparedWith) {
     return expr instanceof Expr.IntLiteral literal
         && literal.value() <= 0
         && comparedWith instanceof Expr.VariableRef;

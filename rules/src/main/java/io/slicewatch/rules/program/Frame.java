@@ -176,6 +176,12 @@ public final class Frame {
     return follow(line);
   }
 
+  /** Takes a line, or none, whether or not its guard holds. */
+  public @Nullable Line force(@Nullable Line line) {
+    overflowed = false;
+    return follow(line);
+  }
+
   /**
    * Whether a line's guard holds, which means nothing if it {@linkplain #overflowed overflowed}.
    */

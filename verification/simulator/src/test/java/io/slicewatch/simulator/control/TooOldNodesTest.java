@@ -10,6 +10,8 @@ import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class TooOldNodesTest {
@@ -25,19 +27,7 @@ class TooOldNodesTest {
   void aNodeDoesNoWorkWhileOneOfTheSecondReleaseRuns() {
     try (ControlRig rig = ControlRig.started(1, 4, 4)) {
       int old = 3;
-      Context oldNode =
-          rig.host(old).spawn(new Address(old, Address.Kind.CALLER, -1), _ -> new Deaf());
-      rig.world
-          .network()
-          .setFilter((from, to, message) -> {
-            if (from.equals(Address.agent(old))
-                && message instanceof Heartbeat beat
-                && beat.node().abilities().level() > 1) {
-              oldNode.send(to, asOfLevelOne(beat));
-              return true;
-            }
-            return false;
-          });
+      poseAs(rig, old, new Member.Abilities("0.2.0", 1, 17_500));
       rig.run(5);
       rig.host(1).kill();
       rig.boot(1);
@@ -52,9 +42,49 @@ class TooOldNodesTest {
     }
   }
 
-  private static Heartbeat asOfLevelOne(Heartbeat beat) {
+  @Test
+  void aRuleWithALookUpIsNotChangedWhileANodeWouldNotHandItOn() {
+    String rules =
+        """
+        event open(session: key, user: key)
+        event use(session: key, size: int) with user from last open by session within 1h
+        rule r per user { state s { on use if %s fail "x" } }
+        """;
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      Function<String, OperatorReply> apply =
+          guard -> {
+            rig.run(3);
+            Map<String, String> files = Map.of("look.rules", rules.formatted(guard));
+            return rig.ask(1, new OperatorRequest.ApplyRules(files, false, false));
+          };
+      poseAs(rig, 2, new Member.Abilities("0.4.0", 3, 17_500));
+
+      assertThat(apply.apply("size > 1")).isInstanceOf(OperatorReply.Applied.class);
+      assertThat(apply.apply("size > 2")).isInstanceOf(OperatorReply.Applied.class);
+      assertThat(apply.apply("size < 2")).asString().contains("still runs an older release");
+
+      rig.world.network().setFilter((_, _, _) -> false);
+      assertThat(apply.apply("size < 2")).isInstanceOf(OperatorReply.Applied.class);
+    }
+  }
+
+  private static void poseAs(ControlRig rig, int node, Member.Abilities abilities) {
+    Context sender =
+        rig.host(node).spawn(new Address(node, Address.Kind.CALLER, -1), _ -> new Deaf());
+    rig.world
+        .network()
+        .setFilter((from, to, message) -> {
+          if (from.equals(Address.agent(node)) && message instanceof Heartbeat beat) {
+            sender.send(to, with(abilities, beat));
+            return true;
+          }
+          return false;
+        });
+  }
+
+  private static Heartbeat with(Member.Abilities abilities, Heartbeat beat) {
     return new Heartbeat(
-        beat.node().with(new Member.Abilities("0.2.0", 1, 17_500)),
+        beat.node().with(abilities),
         beat.mapVersion(),
         beat.ancestry(),
         beat.sentNs(),
