@@ -44,7 +44,7 @@ function span(readings, momentNs) {
     const awayNs = momentNs > atNs ? momentNs - atNs : atNs - momentNs;
     return { awayNs, fromNs: momentNs + lowNs - awayNs / DRIFT, untilNs: momentNs + highNs + awayNs / DRIFT };
   });
-  // A dead emitter's reading has no total, since nothing watched after it.
+  // A dead emitter's reading has no total, unless it left word of what it had watched.
   const [before, after] = readings.map(({ slewedNs }) => slewedNs);
   const mostNs = least(a.awayNs, b.awayNs) / FASTEST_SLEW;
   const slewNs = before === undefined || after === undefined ? mostNs : least(after - before, mostNs);

@@ -52,10 +52,10 @@ function encode(header, records) {
 }
 
 /** Gives what a reading would have said at the source's start. */
-function beforeFirst(first, { suspendedAtStartNs, isLeft }) {
+function beforeFirst(first, { suspendedAtStartNs, slewedAtStartNs }) {
   const sleptNs = suspendedNs() - suspendedAtStartNs;
   const stopNs = sleptNs > LEAST_SUSPENSION_NS ? sleptNs + LEAST_SUSPENSION_NS : 0n;
-  return { ...first, lowNs: first.lowNs - stopNs, slewedNs: isLeft ? undefined : 0n };
+  return { ...first, lowNs: first.lowNs - stopNs, slewedNs: slewedAtStartNs };
 }
 
 const widthOf = (reading) => reading.highNs - reading.lowNs;
@@ -86,6 +86,7 @@ class Relay {
 
   async run() {
     const { words } = this.spool;
+    this.noteWatch();
     // A thread's first call is slow, and so says little of the time.
     await this.untilAnswered(() => this.caller.readClock());
     for (let hasEnded = false; !hasEnded; ) {
@@ -154,11 +155,10 @@ class Relay {
     const question = { log: other.log, from: -1, next: -1, errorNs: 0, promiseNs: 0, mostImpliedNs: 0 };
     const known = (await this.caller.relay(encode({ ...question, losses: [], closes: false }, []))).position;
     const [position, unsent] = left.read(known);
-    if (left.watch) {
-      const lastNs = unsent.map(({ momentNs }) => momentNs).reduce((a, b) => latest(a, b), left.drops.lastDropNs);
-      reading.slewedNs = this.caller.slews.before(left.watch, lastNs);
-    }
-    Object.assign(other, { position, reading, promiseNs });
+    const lastNs = unsent.map(({ momentNs }) => momentNs).reduce((a, b) => latest(a, b), left.drops.lastDropNs);
+    const slewedNs = left.watch && this.caller.slews.before(left.watch, lastNs);
+    Object.assign(other, { position, reading: reading && { ...reading, slewedNs }, promiseNs });
+    other.spool.slewedAtStartNs = slewedNs;
     unsent.reverse();
     other.spool.receive = () => unsent.pop();
     // The cluster forgets a source only long after its end.
@@ -322,12 +322,16 @@ class Relay {
           return null;
         }
       }
-      if (this.savedReading) {
-        noteWatch(this.spool.copyFolder, this.caller.slews.since(this.savedReading));
-      }
+      this.noteWatch();
       if (this.caller.failures % this.caller.nodes.length === 0) {
         await sleep(RETRY_PAUSE_MS);
       }
+    }
+  }
+
+  noteWatch() {
+    if (this.spool.copyFolder) {
+      noteWatch(this.spool.copyFolder, this.caller.slews.since(this.savedReading));
     }
   }
 
@@ -340,4 +344,4 @@ class Relay {
 }
 
 const receive = () => receiveMessageOnPort(port)?.message;
-new Relay({ ...workerData, receive }, new Caller(seeds, credentials)).run();
+new Relay({ ...workerData, receive, slewedAtStartNs: 0n }, new Caller(seeds, credentials)).run();

@@ -56,11 +56,18 @@ class Reading(NamedTuple):
 
 
 class Watch(NamedTuple):
-    """How much slew an emitter has seen since a reading."""
+    """How much slew an emitter has seen since a reading, or since its start if that moment is 0."""
 
     reading_moment_ns: int
     slewed_ns: int
     until_ns: int
+    # The monotonic clock's lead on the unslewed one by then. Node cannot read it.
+    lead_ns: int | None = None
+
+
+def _slew_ns(passed_ns: int, gained_ns: int) -> int:
+    """Gives the part of a change in the lead that drift does not explain."""
+    return max(0, abs(gained_ns) - drift_ns(passed_ns) // 2 - _PROMPT_NS)
 
 
 class Slews:
@@ -83,20 +90,29 @@ class Slews:
         start_ns = time.monotonic_ns()
         new_lead_ns = start_ns - time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
         if time.monotonic_ns() - start_ns <= _PROMPT_NS:
-            allowed_ns = drift_ns(start_ns - looked_ns) // 2 + _PROMPT_NS
-            total_ns += max(0, abs(new_lead_ns - lead_ns) - allowed_ns) if looked_ns else 0
+            total_ns += _slew_ns(start_ns - looked_ns, new_lead_ns - lead_ns) if looked_ns else 0
             self._last = (start_ns, new_lead_ns, total_ns)
         return total_ns
 
-    def since(self, reading: Reading) -> Watch:
+    def since(self, reading: Reading | None) -> Watch:
         self.look(time.monotonic_ns())
-        looked_ns, _, total_ns = self._last
-        return Watch(reading.moment_ns, total_ns - (reading.slewed_ns or 0), looked_ns)
+        looked_ns, lead_ns, total_ns = self._last
+        if not reading:
+            return Watch(0, total_ns, looked_ns, lead_ns)
+        return Watch(reading.moment_ns, total_ns - (reading.slewed_ns or 0), looked_ns, lead_ns)
 
-    def before(self, watch: Watch, moment_ns: int) -> int:
-        """Gives the total at a dead emitter's reading, had this seen all slew until a moment."""
-        unwatched_ns = max(0, moment_ns - watch.until_ns)
-        return self.look(time.monotonic_ns()) - watch.slewed_ns - unwatched_ns // _FASTEST_SLEW
+    def before(self, watch: Watch, moment_ns: int) -> int | None:
+        """Gives the total at the start of a dead emitter's watch, had this seen all the slew that
+        bears on its events up to a moment. Without a reading of its own, that is all until now.
+        """
+        self.look(time.monotonic_ns())
+        looked_ns, lead_ns, total_ns = self._last
+        seen_ns = watch.slewed_ns + max(0, moment_ns - watch.until_ns) // _FASTEST_SLEW
+        if watch.reading_moment_ns:
+            return total_ns - seen_ns
+        if watch.lead_ns is None or not (watch.until_ns and looked_ns):
+            return None
+        return total_ns - seen_ns - _slew_ns(looked_ns - watch.until_ns, lead_ns - watch.lead_ns)
 
 
 class Unanswered(Exception):

@@ -25,7 +25,6 @@ from .unheard import container, has_ended
 _NAME = re.compile(r"copy-(\d+)-(\d+)-(\d+)")
 _SEGMENT_BYTES = 128 << 10
 _STATE = struct.Struct(">10q")
-_WATCH = struct.Struct(">3q")
 _DROPS_AT = 56
 _LACKS_EVENTS_AT = 72
 
@@ -146,7 +145,7 @@ class OwnCopy:
         """Without this, whoever finishes the copy must assume the fastest slew."""
         with contextlib.suppress(OSError):
             with contextlib.closing(self._open("watch")) as file:
-                os.write(file.descriptor, _WATCH.pack(*watch))
+                os.write(file.descriptor, struct.pack(">4q", *watch))
 
     def remove(self) -> None:
         _remove(self._folder)
@@ -169,7 +168,8 @@ class LeftCopy:
         self._folder = folder
         self.watch: Watch | None = None
         with contextlib.suppress(OSError, struct.error):
-            watch = Watch(*_WATCH.unpack((folder / "watch").read_bytes()))
+            noted = (folder / "watch").read_bytes()
+            watch = Watch(*struct.unpack(">3q" if len(noted) == 24 else ">4q", noted))
             self.watch = watch if watch.reading_moment_ns == words[0] else None
 
     def read(self, position: int) -> tuple[int, list[tuple[int, int, bytes]]]:

@@ -223,9 +223,12 @@ class _Relay:
         self._collected_ns = 0
         self._closed_ns = 0
         self._is_left = False
+        # The total of slews at the source's start, if it is known.
+        self._first_slewed_ns: int | None = 0
 
     def run(self, deadline_s: float = float("inf")) -> None:
         self._deadline_s = deadline_s
+        self._note_watch()
         try:
             while not self.has_ended:
                 due_s = time.monotonic() + _PROMISE_EVERY_S
@@ -298,11 +301,11 @@ class _Relay:
             self._spool.events.extend(map(_Event._make, events))
             self._spool.drops, self._spool.suspended_ns = left.drops, left.suspended_ns
             self._spool.is_closed = self._is_left = True
-            self._reading = Reading(*saved[:3]) if saved.reading_moment_ns else None
-            if self._reading and left.watch:
-                last_ns = max([left.drops[1], *(event[0] for event in events)])
-                slewed_ns = self._spool.cluster.slews.before(left.watch, last_ns)
-                self._reading = self._reading._replace(slewed_ns=slewed_ns)
+            last_ns = max([left.drops[1], *(event[0] for event in events)])
+            slews = self._spool.cluster.slews
+            self._first_slewed_ns = slews.before(left.watch, last_ns) if left.watch else None
+            if saved.reading_moment_ns:
+                self._reading = Reading(*saved[:3], self._first_slewed_ns)
             self._promise_ns, self.told_ns = saved.promise_ns, saved.told_ns
             self.run(0)
 
@@ -359,8 +362,7 @@ class _Relay:
         """Gives what a reading would have said at the source's start."""
         slept_ns = _suspended_ns() - self._spool.suspended_ns
         stop_ns = slept_ns if slept_ns > _LEAST_SUSPENSION_NS else 0
-        slewed_ns = None if self._is_left else 0
-        return first._replace(low_ns=first.low_ns - stop_ns, slewed_ns=slewed_ns)
+        return first._replace(low_ns=first.low_ns - stop_ns, slewed_ns=self._first_slewed_ns)
 
     def _take_batch(self) -> tuple[list[tuple[int, bytes]], int, int]:
         """Gives times and events, their error bound, and their size in the buffer."""
@@ -463,8 +465,11 @@ class _Relay:
                 self.problem = f"is waiting for the cluster: {failure}"
                 if failure.status == final or time.monotonic() > self._deadline_s:
                     raise
-            if self._spool.copy and self._saved:
-                self._spool.copy.note(self._spool.cluster.slews.since(self._saved))
+            self._note_watch()
             failures += 1
             if failures % len(self._spool.cluster.nodes) == 0:
                 time.sleep(_RETRY_PAUSE_S)
+
+    def _note_watch(self) -> None:
+        if self._spool.copy:
+            self._spool.copy.note(self._spool.cluster.slews.since(self._saved))

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Trouble that no post is known to have met is only suspected. It becomes a gap if a post
  * arrives between its start and the end of the time for retries, and otherwise leaves no trace.
  * Once its time has been judged, a gap would withdraw violations, and so is only for the types that
- * are then posted.
+ * are then posted. A retry may have a backlog of other types behind it, so each post leaves time
+ * for the next, and posts that go on for too long make it a gap for all types.
  */
 final class PostTrouble {
   // Clients back off, so they retry within about as long again as the trouble has lasted. After a
@@ -198,10 +199,16 @@ final class PostTrouble {
       return;
     }
     long sinceNs = trouble().sinceNs();
-    if (trouble().isGap() || types.frontierNs() < sinceNs || posts.othersNs() > 0) {
+    long nowNs = clock.nowNs();
+    boolean needsLonger = nowNs + SHORTEST_RETRY_NS > trouble().untilNs();
+    boolean goesOn = needsLonger && nowNs - sinceNs > LONGEST_RETRY_NS;
+    if (trouble().isGap() || types.frontierNs() < sinceNs || posts.othersNs() > 0 || goesOn) {
       extend(sinceNs, 0, true);
       logGap();
       return;
+    } else if (needsLonger) {
+      long mostNs = sinceNs + LONGEST_RETRY_NS + SHORTEST_RETRY_NS;
+      extend(sinceNs, Math.min(backlogEndNs(sinceNs, nowNs), mostNs), false);
     }
     for (String type : posts.nsByType().keySet()) {
       logGapOf(List.of(type), sinceNs - types.delayNs(type), trouble().untilNs() - STEP_NS);

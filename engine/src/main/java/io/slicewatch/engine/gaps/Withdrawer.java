@@ -109,13 +109,19 @@ public final class Withdrawer {
     Gap gap = news.gap();
     if (gap.reason() != Gap.Reason.CLOCK) {
       return false;
-    } else if (gap.source().equals(Gap.CLUSTER_TIME)) {
-      return Dates.isTimeReadBy(rule.written());
     }
+    boolean readsTime = Dates.isTimeReadBy(rule.written());
+    boolean remembersNothing = rule.stateCount() == 1 && rule.variables().count() == 0;
+    if (remembersNothing && !readsTime) {
+      return false;
+    } else if (gap.source().equals(Gap.CLUSTER_TIME)) {
+      return readsTime;
+    }
+    boolean isJoint = gap.source().equals(Gap.SEVERAL_SOURCES);
     return violation.evidence().stream()
         .anyMatch(step ->
             step instanceof Evidence.Event event
-                && event.source().equals(gap.source())
+                && (isJoint || event.source().equals(gap.source()))
                 && gap.types().contains(event.event())
                 && gap.fromNs() <= event.timeNs()
                 && event.timeNs() <= news.untilNs());

@@ -85,7 +85,7 @@ public final class Lookups implements Lookahead {
     return (RuleGaps.couldChangeMatch(rule.written(), news.gap())
             && failedNs <= lastMatchedEffectNs(rule, news))
         || (rule.hasWindows()
-            && new WindowPlan(rule).couldSpare(news.gap().types(), news.untilNs(), failedNs));
+            && new WindowPlan(rule).couldSpare(news, failedNs));
   }
 
   /** By when another match has no more effect. Steps may renew that on an instance for ever. */

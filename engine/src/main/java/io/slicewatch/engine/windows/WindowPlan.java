@@ -1,6 +1,8 @@
 package io.slicewatch.engine.windows;
 
 import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.RuleShape;
 import io.slicewatch.engine.gaps.Value;
 import io.slicewatch.rules.HandoverSteps;
@@ -299,16 +301,19 @@ public final class WindowPlan {
   }
 
   /**
-   * Whether more events of some types, no later than a time, could have spared a failure through a
-   * window.
+   * Whether a gap could have spared a failure through a window. Wrong times may also take events
+   * out of one.
    */
-  public boolean couldSpare(List<String> types, long lastNs, long failedNs) {
-    boolean isInReach = steers || failedNs <= Times.plus(lastNs, Times.plus(longestNs, SLACK_NS));
+  public boolean couldSpare(GapNotice.Stretch news, long failedNs) {
+    Gap gap = news.gap();
+    boolean isInReach =
+        steers || failedNs <= Times.plus(news.untilNs(), Times.plus(longestNs, SLACK_NS));
     return isInReach
         && windows.stream()
             .filter(window ->
-                window.feeds().stream().anyMatch(feed -> types.contains(feed.trigger().event())))
-            .anyMatch(window -> !onlyWorsens(window));
+                window.feeds().stream()
+                    .anyMatch(feed -> gap.types().contains(feed.trigger().event())))
+            .anyMatch(window -> gap.reason() == Gap.Reason.CLOCK || !onlyWorsens(window));
   }
 
   /** Whether more events in a window can only add failures. */

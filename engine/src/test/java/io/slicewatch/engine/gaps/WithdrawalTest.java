@@ -93,6 +93,44 @@ class WithdrawalTest extends Scenarios {
     assertThat(withdrawn("spaced")).hasSize(count);
   }
 
+  /** A lane that meets dozens of gaps at once joins them, and the joint one names no source. */
+  @Test
+  void soDoThoseOfSeveralSources() {
+    wrongTimesThatAreToldLateWithdrawWhatRestsOnThem(Gap.SEVERAL_SOURCES, Gap.Reason.CLOCK, 1);
+  }
+
+  /** Only the second hold may have a wrong time. It counts, but no evidence lists it. */
+  @ParameterizedTest
+  @CsvSource({"CLOCK, 9, 1", "SILENT, 9, 0", "CLOCK, 30, 0"})
+  void andThoseOfEventsThatAWindowCounted(Gap.Reason reason, int lastS, int count) {
+    useRule(
+        """
+        window held = count(hold) in any 10s
+        state start { on hold if held > 2 fail "too many" }
+        """);
+    trace.hold(lastS - 8, "a", "h1").hold(lastS - 5, "a", "h2").hold(lastS, "a", "h3");
+    trace.notice(new Stretch(at(60), new Gap(GAP, "app", List.of("hold"), at(3), reason), at(5)));
+
+    assertThat(withdrawn("r")).hasSize(count);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"app", Gap.SEVERAL_SOURCES})
+  void butNotAFailureThatItsOwnEventDecides(String source) {
+    useRule("state start { on hold if amount >= 0 fail \"wrong\" }");
+    trace.hold(6, "a", "h");
+    Gap gap = new Gap(GAP, source, List.of("hold"), at(5), Gap.Reason.CLOCK);
+    trace.notice(new Stretch(at(60), gap, at(10)));
+
+    assertThat(verdicts("r")).contains("a 6 wrong");
+    assertThat(withdrawn("r")).isEmpty();
+  }
+
+  private void useRule(String body) {
+    String event = "event hold(account: key, hold: key, amount: int)";
+    program = Program.of(RuleSet.compile(event + " rule r per account { " + body + " }"));
+  }
+
   @Test
   void aViolationThatAllowedForTheSilentSourceStands() {
     program = Program.of(RuleSet.compile(TOKENS));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -186,6 +187,19 @@ class LateEventsInRacesTest extends StampedScenarios {
 
     assertThat(withdrawnMs(ORDERS + "rule r per k { expect order followed by pay within 3s }", 1))
         .hasSize(count);
+  }
+
+  /** The order may be earlier than its stamp, as after a stated wait, but hardly later. */
+  @Test
+  @KnownBug("N8900")
+  void norOneWhoseTimerCanOnlyHaveStartedEarlier() {
+    emit(1000, 1, "shop", "order");
+    lifted(193);
+    Gap gap = new Gap(1, "posts", List.of("order", "pay"), at(4200), Gap.Reason.DELAYED);
+    notice(new GapNotice.Stretch(at(4600), gap, at(9000)));
+
+    assertThat(withdrawnMs(ORDERS + "rule r per k { expect order followed by pay within 3s }", 1))
+        .isEmpty();
   }
 
   /** Only the other key's timeout, which is stamped just before, may lie in the gap. */

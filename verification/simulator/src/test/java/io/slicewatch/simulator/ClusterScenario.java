@@ -2,6 +2,7 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
@@ -21,7 +22,11 @@ abstract class ClusterScenario {
   private final RuleSet declarations;
 
   ClusterScenario(Shape shape, String rules) {
-    cluster = new SimulatedCluster(world, shape, Map.of("all", rules));
+    this(shape, rules, Release.highestLevel());
+  }
+
+  ClusterScenario(Shape shape, String rules, int level) {
+    cluster = new SimulatedCluster(world, shape, Map.of("all", rules), 0, level);
     subscriber = new SimulatedSubscriber(cluster);
     declarations = RuleSet.compile(rules);
   }

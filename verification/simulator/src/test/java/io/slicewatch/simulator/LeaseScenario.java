@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
@@ -33,7 +34,11 @@ abstract class LeaseScenario extends ClusterScenario {
   final int healthy;
 
   LeaseScenario() {
-    super(new Shape(6, 6, 2, 2, 1L << 30, Duration.ofSeconds(30)), TEXT);
+    this(Release.highestLevel());
+  }
+
+  LeaseScenario(int level) {
+    super(new Shape(6, 6, 2, 2, 1L << 30, Duration.ofSeconds(30)), TEXT, level);
     run(20_000);
     troubled =
         IntStream.range(0, 6)

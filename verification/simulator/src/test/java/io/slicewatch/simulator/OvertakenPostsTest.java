@@ -2,10 +2,14 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -13,10 +17,28 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OvertakenPostsTest extends LeaseScenario {
   private static final long MS = 1_000_000;
 
+  OvertakenPostsTest() {
+    super(Release.THIRD_LEVEL);
+  }
+
   /** The second copy's answer waits for slow disks, which says nothing of when it came. */
   @ParameterizedTest
   @CsvSource({"0, false", "300, true"})
   void thatIsAGapOnlyIfTheOneThatIsTakenCameWellAfterTheOther(int heldUpMs, boolean isGap) {
+    operator.await(new OperatorRequest.FinalizeUpgrade());
+    run(5000);
+    assertThat(cluster.map().level()).isEqualTo(Release.FOURTH_LEVEL);
+
+    assertThat(twoCopiesMakeAGap(heldUpMs)).isEqualTo(isGap);
+  }
+
+  @Test
+  @KnownBug("N8506")
+  void alsoBeforeAnUpgradeIsFinalized() {
+    assertThat(twoCopiesMakeAGap(0)).isFalse();
+  }
+
+  private boolean twoCopiesMakeAGap(int heldUpMs) {
     cluster.hosts().forEach(host -> host.disk().setSyncTime(Duration.ofMillis(110)));
     Post post =
         new Posted(RULES)
@@ -27,9 +49,7 @@ class OvertakenPostsTest extends LeaseScenario {
     run(10);
     send(troubled, post, heldUpMs);
     run(5000);
-
-    assertThat(subscriber.verdicts().stream().map(Verdict::gaps).anyMatch(gaps -> !gaps.isEmpty()))
-        .isEqualTo(isGap);
+    return subscriber.verdicts().stream().map(Verdict::gaps).anyMatch(gaps -> !gaps.isEmpty());
   }
 
   private void send(int node, Post post, int heldUpMs) {

@@ -550,6 +550,47 @@ class PostLeasesTest extends LeaseScenario {
     assertOnlyAPlantedViolationStands();
   }
 
+  /** The client retries promptly, and then works off a backlog of charges before its capture. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 60, 140, 600})
+  void soDoesAPostOfAnotherTypeThatWasQueuedBehindIt(int charges) {
+    missADeadlineInAShortSilence();
+    postCharges(charges);
+    post(healthy, "capture", "a");
+
+    assertOnlyAPlantedViolationStands();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40})
+  void butNotOneThatComesWellAfterThatBacklog(int charges) {
+    missADeadlineInAShortSilence();
+    postCharges(charges);
+    run(10_000);
+    post(healthy, "capture", "a");
+    run(5000);
+
+    assertThat(standing()).containsExactly("a");
+  }
+
+  private void postCharges(int count) {
+    for (int i = 0; i < count; i++) {
+      post(healthy, "charge", "c" + i);
+      run(100);
+    }
+  }
+
+  /** Until the second capture comes, the cluster sees just what it does in the next test. */
+  @Test
+  void aRetryStandsForLaterPostsOfItsTypeHoweverLongTheirClientKeepsThem() {
+    missADeadlineInAShortSilence();
+    post(healthy, "capture", "other");
+    run(60_000);
+    post(healthy, "capture", "a");
+
+    assertOnlyAPlantedViolationStands();
+  }
+
   @Test
   @KnownBug("N951")
   void norForAPostOfAnotherKey() {
