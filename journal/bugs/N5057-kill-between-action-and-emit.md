@@ -23,6 +23,8 @@ A short gap is not a small one: it may hold the event of any instance that is op
 **Why it is not in.** For that cost, and because it would end the promise that a kill with an agent makes no gap, which the benchmark and the fault check demand. It would also reach only Java.
 The other clients need no `close()`, so their agent cannot tell a kill from an exit, and each script's end would be a gap.
 
+A second model read the proof and the attempt, and found no way round them. All that a dead process leaves is its spool and its frames, and an action without its `emit` changes neither.
+
 **Test.** `LostHostsTest.aKilledProcessMayHaveActedWithoutItsEvent` is expected to fail.
 
 **Left.** All of it. [The emitter's page](../../docs/emitter.md#when-a-process-ends) points to an outbox. A gap for only the keys of an action that is under way needs the application to say so before it acts, as `actsOnceAccepted` does.

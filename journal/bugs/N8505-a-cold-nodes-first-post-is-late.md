@@ -20,6 +20,6 @@ The record check had no such gap in three runs here even without the fix, so it 
 | Lanes always wait for every node, on all types | Any node's pause would then delay the alerts of clusters that never post |
 | They hold all types once a node has the head of a post | That word is as slow on a starved node, and a half-sent post would hold up every rule |
 
-**Test.** `PostWarmUpTest` shows only that the made-up post goes all the way. No test asserts a speed.
+**Test.** `PostWarmUpTest` shows only that the made-up post goes all the way. No test asserts a speed. `FirstPostTest.norIsItOnANodeThatIsSlowToReadIt` shows what is left, and is expected to fail.
 
 **Left.** On a host that is starved enough, the first post is still late. It is accepted, and only its own keys are in doubt. An empty post with `max_delay_ms` and `types` beforehand avoids that.

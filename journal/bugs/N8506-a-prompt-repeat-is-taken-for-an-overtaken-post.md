@@ -21,4 +21,4 @@ A causal tag had lifted the post into the future, so "now" counted. That include
 **Left.** Below level 4 the gap is still made, since 0.4.0 does not know the answer. Seed 15000850114 meets the repeat before it is raised to level 4, and still fails at fe52222f. With the check of the level taken out, it passes.
 Seed 15000850081 passes, and 15000850047 now fails of [N8509](N8509-an-open-match-that-the-oracle-does-not-allow.md).
 
-**Test.** `OvertakenPostsTest`. Its first case failed before, and its second must still be a gap.
+**Test.** `OvertakenPostsTest`. Its first case failed before, and its second must still be a gap. `alsoBeforeAnUpgradeIsFinalized` is expected to fail.

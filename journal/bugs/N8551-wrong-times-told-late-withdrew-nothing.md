@@ -14,4 +14,5 @@ State: fixed
 
 **Test.** Two cases of `WithdrawalTest.wrongTimesThatAreToldLateWithdrawWhatRestsOnThem` failed before. Two more are controls.
 
-**Left.** An event of the source that is not in the evidence, such as one that only added to a total, counts only as a further event.
+An event that only changed a variable is not in the evidence, but a further one of its type could have changed that too, which withdraws the violation.
+Windows, joint gaps and rules that remember nothing were [put right later](N8902-wrong-times-that-withdrew-nothing.md).

@@ -38,17 +38,36 @@ A report that is over 5 s old now counts as a last word only from the process th
 
 **A post that comes only afterwards.** If a node is silent and the first post comes over 1.2 s later, that post may be a retry. Violations have been reported by then, and the gap for all posted types withdrew them.
 Nodes now report their last post of each type (`LastPosts`), and so does the watermark. Once a lane has let the suspected stretch be judged, each type gets its gap only when it is posted within the time for retries.
-So a `charge` withdraws no timeout of a hold. Every event that was held up and comes in that time is still covered, by its own post. Before the stretch is judged the gap is for all types, as it withdraws nothing.
+So a `charge` withdraws no timeout of a hold. Every event that was held up and comes in that time is still covered, by its own post, and [a backlog extends the time](N8901-a-backlog-behind-a-retry-is-blamed.md). Before the stretch is judged the gap is for all types, as it withdraws nothing.
 
 It costs up to 64 names in each report. A node of 0.4.0 tells only one time, which stands for all types.
+Each post copies that list at its node and at its lane. In a plain loop, one run, that took 0.12 µs with one type, 0.16 with 4, 0.47 with 16 and 1.6 with 64. So it stays a value that messages can share.
 
 | Option that lost | Why |
 |---|---|
 | Hold the posted types until the time for retries is over | The same failures become suspects, only without the page. Alerts would wait up to 16 s after every slow failover, with no post in sight |
 | The suspecting lane tells all lanes, and each covers its own posts | It needs a handshake before any frontier moves. The reports already carried the last post's time to every lane |
 
-**Left.** The post's own type has its gap for all keys, so a capture of one hold withdraws the timeout of another: `norForAPostOfAnotherKey` is expected to fail. Keys would take that handshake, and a chain of late events of 2 s each, since
-the engine takes keys only with a bound of 1 s. Each of those makes suspects of its own. The type would still need a gap without keys from the frontier on, as the retry's stamp is wrong. So this would save only the failures of the first few seconds, and was not built.
+**Left.** The post's own type has its gap for all keys, so a capture of one hold withdraws the timeout of another: `norForAPostOfAnotherKey` is expected to fail.
+
+**That cannot be fixed without a false violation.** Take a silent node, a hold `a` whose deadline passes meanwhile, and one capture of another key just afterwards.
+
+| | Run A | Run B |
+|---|---|---|
+| The capture that comes | Is new | Is the prompt retry of a client that was cut off with the node |
+| The capture of `a` | Never happened | Happened in time, and is queued behind that retry. The client sends it a minute later, or dies first |
+| The violation | Is true | Is false |
+
+No packet of that client reached the silent node, and a plain post says nothing of its past. So the cluster gets the same messages in both runs, for as long as B's client keeps the second capture. When that does come, it is like a capture that is truly late.
+Whatever lets the violation stand in A lets it stand in B, and blames a client that retried promptly. `aRetryStandsForLaterPostsOfItsTypeHoweverLongTheirClientKeepsThem` is run B, and has the same start as the test that is expected to fail.
+
+The same holds for types, and narrowing by type did make a false violation ([N8901](N8901-a-backlog-behind-a-retry-is-blamed.md)). But a backlog has few types, and new keys until its end.
+
+| Design with keys, on paper | Beside run B |
+|---|---|
+| Each post in the time for retries is also logged as a chain of late events, of 2 s each | A late event that starts a deadline is a suspect. So each healthy hold in that time would make several, to save the violations of a few seconds |
+| The gap has no keys, and only its withdrawals do | A shard then counts the stretch as allowed for, so a node that later tells of a post which it kept out would withdraw nothing. And violations would stand inside a gap that is reported for all keys |
+
 A second trouble within the time for retries joins the first, and its gap starts with that.
 
 **Tests.** In `PostLeasesTest`: `aTrueViolationIsNotWithdrawnWhenANodeWithoutALeaseFails`, `norWhenItFallsSilentWhilePostsAreComing`, `aPlannedRestartWithoutALeaseIsNoGap` and `norForAPostOfAnotherTypeJustAfterItsSilence`.
