@@ -41,7 +41,7 @@ Five more models tested on real processes, on crowded cores. These leads of thei
 
 | Lead | Seen |
 |---|---|
-| A true violation was withdrawn by a gap that began 0.2 s after it. Its timer had begun with `waited_ms=193`, so an early bound may count as a late one. See [N5602](bugs/N5602-withdrawn-just-before-a-gap.md) | Once |
+| A true violation was withdrawn by a gap that began 0.2 s after it. Its timer had begun with `waited_ms=193`, and an early bound does count as a late one. It is open, as [N8900](bugs/N8900-an-early-bound-counts-as-a-late-one.md) | Once, and traced since |
 | Copies with 640 MB were out of memory, checked 0.1 s a second and never caught up. No rule was suspended in 200 s. That is overload, or the stricter count of [N8457](bugs/N8457-a-rule-is-suspended-while-its-copy-still-works.md) | Once |
 | Under parents with thousands of children, 344 of 3,083 true failures had no verdict, and 887 with suspensions. A parent's event had been late, and gaps were dismissed, which may excuse them. Without dismissals and kills no event was late, and none was missing | Once each |
 | In a roll from 0.4.0 under 25 edits of rules with look-ups, half of the failures had no verdict. The likely cause is origins that 0.4.0 had dropped | Once |
