@@ -74,6 +74,7 @@ public sealed interface ControlMessage extends Message {
    * @param diskIsSlow whether its last small write took so long that a log would leave it
    * @param passingBytes see {@link DiskRoom}. Release 0.4.0 leaves it out
    * @param isSaturated whether its cores have no idle time. Release 0.4.0 leaves it out too
+   * @param forStatesBytes see {@link DiskRoom#forStatesBytes}. It is null from release 0.4.0
    */
   record Health(
       long roomBytes,
@@ -88,7 +89,8 @@ public sealed interface ControlMessage extends Message {
       boolean holdsKeptEvents,
       boolean diskIsSlow,
       long passingBytes,
-      boolean isSaturated) {
+      boolean isSaturated,
+      @Nullable Long forStatesBytes) {
     DiskRoom room() {
       return new DiskRoom(roomBytes, passingBytes);
     }

@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.control.ControllerStatus.Wait;
+import io.slicewatch.cluster.control.balance.MovePlan;
 import io.slicewatch.cluster.control.balance.Range;
 import io.slicewatch.cluster.control.consensus.MissingQuorum;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -126,6 +127,17 @@ final class ControllerWaits {
       String ids = holders.stream().map(String::valueOf).collect(Collectors.joining(" "));
       waits.add(new Wait(holders, reason, "slicewatch node give-up " + ids));
     }
+  }
+
+  static Wait of(MovePlan.Shortage shortage) {
+    String reason =
+        "no disk can hold a new copy of shard %s: it needs %d MiB, and node %d has %d. Add disk or a node"
+            .formatted(
+                shortage.shard(),
+                shortage.neededBytes() >> 20,
+                shortage.node(),
+                Math.max(0, shortage.roomBytes()) >> 20);
+    return new Wait(List.of(shortage.node()), reason, "");
   }
 
   static Wait ofParted(int node) {

@@ -426,6 +426,7 @@ final class Requests {
     List<ControllerStatus.Wait> waits = new ArrayList<>(shunning.waits(map));
     keeper.whyNoTime().ifPresent(why -> waits.add(new ControllerStatus.Wait(List.of(), why, "")));
     liveness.parted().stream().map(ControllerWaits::ofParted).forEach(waits::add);
+    upkeep.shortages().stream().limit(1).map(ControllerWaits::of).forEach(waits::add);
     waits.addAll(
         ControllerWaits.of(
             map, changes.awaited(map), List.copyOf(history.lowDisks()), checkpoints::isProven));

@@ -304,6 +304,7 @@ public final class EventKeeper implements Actor {
       deletedStartNs = Math.max(deletedStartNs, file.startNs());
     }
     keeping.setHasFiles(!bytesByFile.isEmpty() || wasWriting);
+    services.diskBudget().lend(keeping, bytes);
   }
 
   private long roomBytes() {

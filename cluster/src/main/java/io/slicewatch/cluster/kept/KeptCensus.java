@@ -6,7 +6,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Finds the files of one lane that have an entry which no other node keeps. The lane's primary has
@@ -43,15 +45,23 @@ final class KeptCensus {
             .toList();
     Map<KeptFile, Alone> stillAlone = new HashMap<>();
     List<KeptFile> due = new ArrayList<>();
+    Map<String, List<Extent>> byPath =
+        all.stream().collect(Collectors.groupingBy(extent -> extent.file().path()));
+    Map<Integer, NavigableMap<Long, Long>> runsByNode = new HashMap<>();
     for (Extent extent : all) {
-      long offset = firstAlone(extent, all);
+      KeptFile file = extent.file();
+      long offset =
+          firstAlone(
+              file,
+              byPath.getOrDefault(file.path(), List.of()),
+              runsByNode.computeIfAbsent(file.node(), node -> runsBesides(node, all)));
       if (offset < extent.endOffset()) {
-        Alone before = alone.get(extent.file());
+        Alone before = alone.get(file);
         Alone now = before != null && before.offset == offset ? before : new Alone(offset, round);
         if (round - now.sinceRound < ROUNDS_ALONE) {
-          stillAlone.put(extent.file(), now);
+          stillAlone.put(file, now);
         } else {
-          due.add(extent.file());
+          due.add(file);
         }
       }
     }
@@ -59,21 +69,30 @@ final class KeptCensus {
     return due;
   }
 
+  /** The unbroken runs of entries that other nodes keep, as their ends by their starts. */
+  private static NavigableMap<Long, Long> runsBesides(int node, List<Extent> byFirstOffset) {
+    NavigableMap<Long, Long> runs = new TreeMap<>();
+    for (Extent other : byFirstOffset) {
+      if (other.file().node() != node && !other.isTail()) {
+        long first = other.file().firstOffset();
+        Map.Entry<Long, Long> last = runs.lastEntry();
+        boolean goesOn = last != null && last.getValue() >= first;
+        runs.merge(goesOn ? runs.lastKey() : first, other.endOffset(), Math::max);
+      }
+    }
+    return runs;
+  }
+
   /**
    * A tail file may end with entries that were never committed, so it stands in only for itself.
    */
-  private static long firstAlone(Extent extent, List<Extent> byFirstOffset) {
-    KeptFile file = extent.file();
-    long offset = file.firstOffset();
-    for (Extent other : byFirstOffset) {
-      if (other.file().firstOffset() > offset) {
-        break;
-      } else if (other.endOffset() > offset
-          && other.file().node() != file.node()
-          && (!other.isTail() || other.file().path().equals(file.path()))) {
-        offset = other.endOffset();
-      }
-    }
-    return offset;
+  private static long firstAlone(KeptFile file, List<Extent> namesakes, NavigableMap<Long, Long> runs) {
+    long offset =
+        namesakes.stream()
+            .filter(other -> other.file().node() != file.node())
+            .mapToLong(Extent::endOffset)
+            .reduce(file.firstOffset(), Math::max);
+    Map.Entry<Long, Long> run = runs.floorEntry(offset);
+    return run == null ? offset : Math.max(offset, run.getValue());
   }
 }

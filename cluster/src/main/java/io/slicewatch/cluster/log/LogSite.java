@@ -48,13 +48,21 @@ final class LogSite {
     return services.diskBudget().room(context.disk().freeBytes());
   }
 
-  /** Tells the disk's budget what a lane holds. Verdicts stay, so they are not passing. */
+  /** Tells the disk's budget what the log holds. Verdicts stay, so they are not passing. */
   void account() {
-    services.diskBudget().hold(this, chain.id() == LogChain.VERDICTS ? 0 : folder.sizeBytes());
+    account(folder.sizeBytes());
+  }
+
+  private void account(long bytes) {
+    if (chain.id() == LogChain.VERDICTS) {
+      services.diskBudget().lend(this, bytes);
+    } else {
+      services.diskBudget().hold(this, bytes);
+    }
   }
 
   void close() {
-    services.diskBudget().hold(this, 0);
+    account(0);
     folder.close();
   }
 

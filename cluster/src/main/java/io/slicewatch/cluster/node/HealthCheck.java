@@ -119,6 +119,7 @@ final class HealthCheck {
         keeping.holdsEvents(),
         diskIsSlow,
         room.passingBytes(),
-        context.coreUse().isSaturated());
+        context.coreUse().isSaturated(),
+        room.forStatesBytes(budget.yieldingBytes()));
   }
 }

@@ -29,6 +29,7 @@ public final class DiskBudget {
   private final Map<Long, Long> stored = new HashMap<>();
   private final Set<Object> starved = new HashSet<>();
   private final Map<Object, Long> passing = new HashMap<>();
+  private final Map<Object, Long> yielding = new HashMap<>();
 
   private final RecentExtremes passingBytes = new RecentExtremes(SECONDS_TO_FREE, 1);
 
@@ -64,6 +65,15 @@ public final class DiskBudget {
   public synchronized void hold(Object holder, long bytes) {
     Long before = bytes == 0 ? passing.remove(holder) : passing.put(holder, bytes);
     passingBytes.set(passingBytes.latest() + bytes - (before == null ? 0 : before));
+  }
+
+  /** The same for verdicts and kept events, which are deleted as shards' states need the room. */
+  public synchronized void lend(Object holder, long bytes) {
+    yielding.compute(holder, (_, _) -> bytes == 0 ? null : bytes);
+  }
+
+  public synchronized long yieldingBytes() {
+    return sum(yielding);
   }
 
   /** Call it once a second. */
@@ -113,8 +123,8 @@ public final class DiskBudget {
     settledStateBytes.set(bytes);
   }
 
-  private static long sum(Map<Long, Long> bytesByCopy) {
-    return bytesByCopy.values().stream().mapToLong(Long::longValue).sum();
+  private static long sum(Map<?, Long> bytes) {
+    return bytes.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Whether a copy may start a checkpoint. Two that each fit alone could both stop half way. */

@@ -88,6 +88,15 @@ public record DiskRoom(long freeBytes, long passingBytes, long grownBytes) {
         && (forEventsBytes < 0 || forEventsBytes - bytes >= DiskBudget.LAST_BYTES);
   }
 
+  /**
+   * What shards' states may still take for good, once the lanes are trimmed and what yields to them
+   * is gone. It is negative only if events would have no room even then.
+   */
+  public long forStatesBytes(long yieldingBytes) {
+    long spareBytes = freeBytes + passingBytes + yieldingBytes - EVENTS_LEAVE_BYTES;
+    return spareBytes < 0 ? spareBytes : Math.max(0, spareBytes - DiskBudget.LAST_BYTES);
+  }
+
   public boolean takesEvents() {
     return freeBytes >= EVENTS_LEAVE_BYTES;
   }

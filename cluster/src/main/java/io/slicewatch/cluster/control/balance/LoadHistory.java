@@ -36,6 +36,9 @@ public final class LoadHistory {
   /** How long the leader listens before it knows what anything needs. */
   public static final int SECONDS_TO_MEASURE = Demand.SECONDS_TO_MEASURE;
 
+  /** After a restart of all nodes, copies may need this long to load their checkpoints. */
+  private static final int SECONDS_TO_AWAIT_REPORTS = 60;
+
   private static final double NEWEST_WEIGHT = 0.3;
   static final long LAGGING_NS = Duration.ofSeconds(1).toNanos();
 
@@ -43,6 +46,7 @@ public final class LoadHistory {
   private final Map<Integer, LaneLoad> lanes = new TreeMap<>();
   private final Set<Integer> fullDisks = new TreeSet<>();
   private final Set<Integer> lowDisks = new TreeSet<>();
+  private final Map<Integer, Long> roomForStates = new HashMap<>();
   private final SlowDisks slowDisks = new SlowDisks();
   private final Demand demand = new Demand();
   private final Capacities capacities = new Capacities();
@@ -50,6 +54,7 @@ public final class LoadHistory {
   private final CatchUpWatch catchUp = new CatchUpWatch();
   private final Payback payback = new Payback();
   private Loads loads = Loads.NONE;
+  private long seconds;
 
   public void record(ClusterMap map, ShardLoad report) {
     if (map.shard(report.copy()) != null) {
@@ -91,6 +96,11 @@ public final class LoadHistory {
     }
   }
 
+  /** Takes a node's {@link DiskRoom#forStatesBytes}, which release 0.4.0 does not tell. */
+  public void recordRoomForStates(int node, @Nullable Long bytes) {
+    roomForStates.compute(node, (_, _) -> bytes);
+  }
+
   public void recordDiskSpeed(int node, boolean isSlow) {
     slowDisks.record(node, isSlow);
   }
@@ -126,6 +136,8 @@ public final class LoadHistory {
   public void advance(ClusterMap map) {
     reports.keySet().removeIf(id -> !isRunning(map, map.shard(id)));
     lowDisks.removeIf(node -> !map.isUp(node));
+    roomForStates.keySet().removeIf(node -> !map.isUp(node));
+    seconds++;
     slowDisks.advance(map);
     List<Range> ranges = Range.of(map);
     boolean jumped = demand.forecast(ranges, map.isLarge());
@@ -406,6 +418,10 @@ public final class LoadHistory {
         late,
         isCatchingUp(map) ? Loads.Allowance.CATCHING_UP : rateLimit.allowance(),
         rateLimit.calmSeconds(),
-        payback);
+        payback,
+        new Loads.Disks(
+            Map.copyOf(roomForStates),
+            Set.copyOf(reports.keySet()),
+            seconds <= SECONDS_TO_AWAIT_REPORTS));
   }
 }

@@ -34,7 +34,8 @@ public record Loads(
     boolean late,
     Allowance allowance,
     int calmSeconds,
-    Payback payback) {
+    Payback payback,
+    Disks disks) {
   public static final Loads NONE =
       new Loads(
           Map.of(),
@@ -47,7 +48,18 @@ public record Loads(
           false,
           Allowance.NONE,
           0,
-          new Payback());
+          new Payback(),
+          new Disks(Map.of(), Set.of(), false));
+
+  /**
+   * What is known of the disks, and of the states that they must hold.
+   *
+   * @param roomBytes by node, what new copies may take for good without stopping its lanes. It is
+   *     negative if they would have no room anyway
+   * @param reporting the copies that have a state, and have told its size
+   * @param awaitsReports whether the leader is so new that it may never have heard of a range
+   */
+  public record Disks(Map<Integer, Long> roomBytes, Set<Long> reporting, boolean awaitsReports) {}
 
   /** See {@link MoveRateLimit}. */
   public enum Allowance {

@@ -121,7 +121,7 @@ final class MoveBudget {
     return roomForRows(node) > cost.on(node).bytes();
   }
 
-  private double roomForRows(Member node) {
+  double roomForRows(Member node) {
     return (double) NodeServices.rowBytes(node.memoryBytes()) - cost.on(node).bytes();
   }
 

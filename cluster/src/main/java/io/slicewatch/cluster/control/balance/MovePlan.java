@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +37,13 @@ public final class MovePlan {
 
   private record Piece(PositionRange positions, Weight weight) {}
 
+  /** A copy that is not made, and the node that comes nearest to having the disk for it. */
+  public record Shortage(String shard, int node, long neededBytes, long roomBytes) {}
+
   final Loads loads;
   final Cost cost;
   final MoveBudget budget;
+  final DiskPlan disks;
 
   /** The members that may be given work. */
   final List<Member> nodes;
@@ -48,6 +53,7 @@ public final class MovePlan {
   private final Map<Integer, Weight> lingering = new HashMap<>();
   private final Set<PositionRange> touched = new HashSet<>();
   private final List<String> notes = new ArrayList<>();
+  private final List<Shortage> shortages = new ArrayList<>();
   private ClusterMap map;
 
   public MovePlan(ClusterMap map, Loads loads) {
@@ -59,6 +65,7 @@ public final class MovePlan {
             .toList();
     this.cost = new Cost(map, loads, nodes);
     this.budget = new MoveBudget(map, loads, cost, nodes);
+    this.disks = new DiskPlan(this);
     this.pairing = new LogPlacement(map.members().stream().filter(m -> !m.draining()).toList());
     for (Range range : Range.of(map)) {
       pair(range.copies().get(0).node(), range.copies().get(1).node());
@@ -76,6 +83,10 @@ public final class MovePlan {
   /** What was decided, in words. */
   public List<String> notes() {
     return notes;
+  }
+
+  public List<Shortage> shortages() {
+    return shortages;
   }
 
   /** Adds logs, each on the two nodes that can best take it, for as long as there are two. */
@@ -176,19 +187,39 @@ public final class MovePlan {
    * memory for it. They would if two nodes that may be twins could each hold them all.
    */
   boolean hasMemoryFor(Weight all) {
-    List<Member> roomy = nodes.stream().filter(node -> budget.holds(node, all)).toList();
-    return budget.hasMemoryFor(all)
-        && roomy.stream()
-            .anyMatch(node -> roomy.stream().anyMatch(twin -> canPair(node.id(), twin.id())));
+    return budget.hasMemoryFor(all) && hasAPairAmong(node -> budget.holds(node, all));
   }
 
-  /** The best node for the twin of a copy, or null if the good ones are busy or there is none. */
-  @Nullable Member homeFor(Weight weight, int twin) {
-    Member best = cheapest(weight, twin, _ -> true);
+  boolean hasAPairAmong(Predicate<Member> allowed) {
+    List<Member> some = nodes.stream().filter(allowed).toList();
+    return some.stream()
+        .anyMatch(node -> some.stream().anyMatch(twin -> canPair(node.id(), twin.id())));
+  }
+
+  /**
+   * The nodes that may get a range's new copy: those whose disks can hold it, or else those that
+   * the lanes can do without. If there is none, the range keeps the copies that it has.
+   */
+  Set<Integer> homesFor(Range range, int twin) {
+    List<Member> all = nodes.stream().filter(node -> canPair(node.id(), twin)).toList();
+    List<Member> roomy = all.stream().filter(node -> disks.holds(node, range)).toList();
+    List<Member> homes = roomy.isEmpty() ? all.stream().filter(disks::canSpare).toList() : roomy;
+    if (homes.isEmpty() && !all.isEmpty()) {
+      Member best = Collections.max(all, Comparator.comparingLong(disks::roomBytes));
+      shortages.add(
+          new Shortage(
+              range.name(), best.id(), disks.neededBytes(best, range), disks.roomBytes(best)));
+    }
+    return homes.stream().map(Member::id).collect(Collectors.toSet());
+  }
+
+  /** The best of some nodes for the twin of a copy, or null if the good ones are busy. */
+  @Nullable Member homeFor(Weight weight, int twin, Set<Integer> among) {
+    Member best = cheapest(weight, twin, node -> among.contains(node.id()));
     if (best == null || budget.canLoad(best)) {
       return best;
     }
-    Member free = cheapest(weight, twin, budget::canLoad);
+    Member free = cheapest(weight, twin, node -> among.contains(node.id()) && budget.canLoad(node));
     double least = cost.rise(best, weight);
     return free != null
             && budget.holds(free, weight) == budget.holds(best, weight)
@@ -243,6 +274,7 @@ public final class MovePlan {
             new ShardCopy(id, node, positions.first(), positions.last(), founding, false, false));
     cost.add(node, weight);
     budget.takes(node, weight);
+    disks.takes(node, positions);
     pair(node, twin);
     touched.add(positions);
   }

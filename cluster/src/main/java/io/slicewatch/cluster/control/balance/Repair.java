@@ -105,13 +105,20 @@ public final class Repair {
     return isTwinStranded ? copies : bad;
   }
 
+  /** A copy that has not reported its size has had no state to give either, until just now. */
+  private static boolean awaitsSize(MovePlan plan, Range range) {
+    Loads.Disks disks = plan.loads.disks();
+    return disks.awaitsReports()
+        && range.runningCopies(plan.map(), disks.reporting()::contains) == 0;
+  }
+
   private static boolean replace(
       MovePlan plan, Range range, List<ShardCopy> bad, IntPredicate lost) {
     // No log is trimmed until every first copy has a checkpoint, so those can simply start again.
     boolean founding =
         range.leaving().isEmpty()
             && range.copies().stream().allMatch(copy -> copy.founding() && !copy.live());
-    if (!founding && range.runningCopies(plan.map()) == 0) {
+    if (!founding && (range.runningCopies(plan.map()) == 0 || awaitsSize(plan, range))) {
       return false;
     }
     Weight weight = plan.weightOf(range);
@@ -122,10 +129,10 @@ public final class Repair {
             .findAny()
             .orElse(MovePlan.NOBODY);
     for (ShardCopy copy : bad) {
-      int other = twin;
-      Member home = plan.homeFor(weight, twin);
+      Set<Integer> homes = plan.homesFor(range, twin);
+      Member home = plan.homeFor(weight, twin, homes);
       if (home == null) {
-        return plan.nodes.stream().anyMatch(node -> plan.canPair(node.id(), other));
+        return !homes.isEmpty();
       }
       plan.letGo(copy);
       plan.addCopy(range.positions(), weight, home.id(), twin, founding);

@@ -614,6 +614,6 @@ class BalancerTest {
         false,
         Loads.Allowance.NONE,
         0,
-        new Payback());
+        new Payback(), Loads.NONE.disks());
   }
 }

@@ -6,7 +6,6 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.services.DiskRoom;
 import io.slicewatch.engine.PositionRange;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
@@ -32,20 +31,75 @@ class RepairTest {
     return plan.map().shards().stream().filter(ShardCopy::leaving).map(ShardCopy::id).toList();
   }
 
+  /** Each range takes about 3 GB of a disk, mostly in tiles. */
+  private static Model withLargeRanges(int nodes) {
+    Model model = new Model(1, nodes, nodes, 1);
+    model.shareInTiles = 0.9;
+    model.spread(PositionRange.ALL, 0.1, 45e6 * Range.of(model.map).size());
+    model.run(30);
+    return model;
+  }
+
+  private static void leaveFree(Model model, int node, long bytes) {
+    model.history.recordRoomForStates(node, new DiskRoom(bytes, 0).forStatesBytes(0));
+  }
+
+  private static List<Long> runningCopies(Model model) {
+    return Range.of(model.map).stream().map(range -> range.runningCopies(model.map)).toList();
+  }
+
   /** Its state would stop the lanes that have a copy on that disk. */
   @Test
-  @KnownBug("N8463")
   void aLostCopyIsNotRebuiltOnADiskThatCannotHoldIt() {
-    Model model = new Model(1, 3, 3, 1);
-    model.shareInTiles = 0.9;
-    model.spread(PositionRange.ALL, 0.1, 60e6);
-    model.run(30);
-    model.history.recordRoom(2, new DiskRoom(300 << 20, 0));
+    Model model = withLargeRanges(3);
+    leaveFree(model, 2, 300 << 20);
     List<ShardCopy> before = model.copiesOn(2);
     model.setState(0, false, false);
     model.run(30);
 
     assertThat(model.copiesOn(2)).hasSameSizeAs(before);
+    assertThat(runningCopies(model)).contains(1L);
+
+    leaveFree(model, 2, 100L << 30);
+    model.run(30);
+    assertThat(runningCopies(model)).containsOnly(2L);
+  }
+
+  @Test
+  void itGoesToADiskThatCan() {
+    Model model = withLargeRanges(5);
+    leaveFree(model, 1, 3L << 30);
+    leaveFree(model, 2, 3L << 30);
+    List<List<ShardCopy>> before = List.of(model.copiesOn(1), model.copiesOn(2));
+    model.setState(0, false, false);
+    model.run(60);
+
+    assertThat(runningCopies(model)).containsOnly(2L);
+    assertThat(model.copiesOn(1)).isSubsetOf(before.getFirst());
+    assertThat(model.copiesOn(2)).isSubsetOf(before.getLast());
+  }
+
+  /** The estimate errs high, so the copy may well fit once the lanes have left. */
+  @Test
+  void orElseToOneThatTheLanesCanDoWithout() {
+    Model model = withLargeRanges(4);
+    model.map.members().forEach(node -> leaveFree(model, node.id(), 3L << 30));
+    model.setState(0, false, false);
+
+    assertThat(model.decisionsIn(2)).filteredOn(note -> note.startsWith("rebuild")).hasSize(1);
+  }
+
+  @Test
+  void aNewLeaderRebuildsNothingBeforeItHasHeardItsSize() {
+    Model model = withLargeRanges(3);
+    model.setState(0, false, false);
+    LoadHistory history = new LoadHistory();
+    for (int second = 1; second <= 61; second++) {
+      history.advance(model.map);
+      MovePlan plan = new MovePlan(model.map, history.loads());
+      Repair.replaceCopies(plan, node -> node == 0);
+      assertThat(plan.notes().isEmpty()).as("waits in second %d", second).isEqualTo(second <= 60);
+    }
   }
 
   /** Node 0 shares a zone with node 1, and a machine with node 2. */

@@ -3,6 +3,8 @@ package io.slicewatch.simulator.shard;
 import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.ControllerStatus;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
@@ -48,9 +50,22 @@ class SmallDisksTest {
       }
       """;
 
+  private static final String LASTING =
+      """
+      event blob(id: key, body: text)
+      event boom(id: key, body: text)
+      rule loud per id { state start { on boom fail "boom" } }
+      rule lasting per id {
+        var kept: text = ""
+        state start { on blob set kept = body -> seen }
+        state seen  { on blob if body != kept fail "changed" }
+      }
+      """;
+
   private static final long MIB = 1 << 20;
   private static final String BODY = "x".repeat(15_000);
   private static final Shape THREE_NODES = new Shape(3, 3, 1, 2, 1L << 30, Duration.ofSeconds(30));
+  private static final Shape ONE_RANGE = new Shape(3, 3, 1, 1, 32 * MIB, Duration.ofSeconds(30));
 
   @Test
   void aLogThatOutgrowsTheDisksIsHeldBackTrimmedAndFinished() {
@@ -195,19 +210,8 @@ class SmallDisksTest {
    */
   @Test
   void butOldVerdictsMakeWayForTilesBeforeARuleIsSuspended() {
-    String rules =
-        """
-        event blob(id: key, body: text)
-        event boom(id: key, body: text)
-        rule loud per id { state start { on boom fail "boom" } }
-        rule lasting per id {
-          var kept: text = ""
-          state start { on blob set kept = body -> seen }
-          state seen  { on blob if body != kept fail "changed" }
-        }
-        """;
     try (ShardRig rig =
-        new ShardRig(rules, new Shape(2, 1, 1, 1, 32 * MIB, Duration.ofSeconds(30)))) {
+        new ShardRig(LASTING, new Shape(2, 1, 1, 1, 32 * MIB, Duration.ofSeconds(30)))) {
       Application source = rig.sourceOfLargeEvents("till", "blob", "boom");
       rig.play(14_000, 50, i -> source.emit("boom", Map.of("id", "b" + i, "body", BODY)));
       rig.run(150);
@@ -221,6 +225,8 @@ class SmallDisksTest {
 
       assertThat(rig.inconclusive()).isEmpty();
       assertThat(rig.violated("lasting", "id")).containsExactly("b0");
+      assertThat(source.dropped()).isZero();
+      assertThat(verdicts(rig).bytes()).isLessThan(before.bytes());
     }
   }
 
@@ -325,9 +331,69 @@ class SmallDisksTest {
 
       lost.kill();
 
-      rig.await(
-          () -> rig.isSettled() && rig.copies().stream().allMatch(c -> c.node() != lost.id()));
+      awaitRebuild(rig, lost);
     }
+  }
+
+  @Test
+  void aLostCopyWaitsForADiskThatCanHoldItBesideEvents() {
+    try (ShardRig rig = new ShardRig(LASTING, ONE_RANGE)) {
+      Application source = rig.sourceOfLargeEvents("till", "blob");
+      sendBlobs(rig, source, 40 * MIB, 20);
+      rig.run(30);
+      Host lost = rig.world.host(rig.copies().getFirst().node());
+      FakeDisk small = hostWithoutACopy(rig).disk();
+      small.setCapacity(small.usedBytes() + LANES_RESERVE_BYTES + 90 * MIB);
+
+      lost.kill();
+      rig.run(60);
+      source.emit("blob", Map.of("id", "b0", "body", "other"));
+      rig.run(5);
+
+      assertThat(pressures(rig)).containsOnly(LaneStatus.Pressure.NONE);
+      assertThat(rig.violated("lasting", "id")).containsExactly("b0");
+      assertThat(waits(rig)).anyMatch(wait -> wait.startsWith("no disk can hold a new copy"));
+
+      small.setCapacity(100L << 30);
+      awaitRebuild(rig, lost);
+      assertThat(waits(rig)).noneMatch(wait -> wait.contains("disk"));
+    }
+  }
+
+  @Test
+  void butNotForRoomThatOldVerdictsWillGiveIt() {
+    try (ShardRig rig = new ShardRig(LASTING, ONE_RANGE)) {
+      Application source = rig.sourceOfLargeEvents("till", "blob", "boom");
+      sendBlobs(rig, source, 40 * MIB, 20);
+      rig.play(10_000, 50, i -> source.emit("boom", Map.of("id", "b" + i, "body", BODY)));
+      rig.run(30);
+      Host heir = hostWithoutACopy(rig);
+      List<Integer> storers = rig.cluster.map().log(LogChain.VERDICTS).open().holders();
+      assertThat(storers).contains(heir.id());
+      Host lost = rig.world.host(rig.copies().getFirst().node());
+      lost.kill();
+      rig.run(14);
+
+      heir.disk().setCapacity(heir.disk().usedBytes() + LANES_RESERVE_BYTES + 90 * MIB);
+
+      awaitRebuild(rig, lost);
+    }
+  }
+
+  private static Host hostWithoutACopy(ShardRig rig) {
+    return rig.cluster.hosts().stream()
+        .filter(host -> rig.copies().stream().noneMatch(copy -> copy.node() == host.id()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void awaitRebuild(ShardRig rig, Host lost) {
+    rig.await(() -> rig.isSettled() && rig.copies().stream().allMatch(c -> c.node() != lost.id()));
+  }
+
+  private static List<String> waits(ShardRig rig) {
+    var reply = rig.operator.await(new OperatorRequest.GetStatus()).orElseThrow();
+    return ((ControllerStatus) reply).waits().stream().map(ControllerStatus.Wait::reason).toList();
   }
 
   private static void stallShards(ShardRig rig) {
