@@ -2,7 +2,10 @@ package io.slicewatch.simulator.shard;
 
 import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import io.slicewatch.cluster.control.ControlMessage.Health;
+import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
 import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -14,6 +17,7 @@ import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.services.DiskRoom;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Summary;
@@ -24,8 +28,10 @@ import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
@@ -361,22 +367,27 @@ class SmallDisksTest {
   }
 
   @Test
-  void butNotForRoomThatOldVerdictsWillGiveIt() {
+  void theRoomOfStoredVerdictsCountsAsFreeForThat() {
     try (ShardRig rig = new ShardRig(LASTING, ONE_RANGE)) {
-      Application source = rig.sourceOfLargeEvents("till", "blob", "boom");
-      sendBlobs(rig, source, 40 * MIB, 20);
-      rig.play(10_000, 50, i -> source.emit("boom", Map.of("id", "b" + i, "body", BODY)));
-      rig.run(30);
-      Host heir = hostWithoutACopy(rig);
-      List<Integer> storers = rig.cluster.map().log(LogChain.VERDICTS).open().holders();
-      assertThat(storers).contains(heir.id());
-      Host lost = rig.world.host(rig.copies().getFirst().node());
-      lost.kill();
-      rig.run(14);
+      Map<Integer, Health> healths = new HashMap<>();
+      rig.world
+          .network()
+          .addObserver((from, _, message) -> {
+            if (message instanceof Heartbeat heartbeat) {
+              healths.put(from.node(), heartbeat.health());
+            }
+          });
+      Application source = rig.sourceOfLargeEvents("till", "boom");
+      rig.play(1000, 5, i -> source.emit("boom", Map.of("id", "b" + i, "body", BODY)));
+      rig.run(10);
 
-      heir.disk().setCapacity(heir.disk().usedBytes() + LANES_RESERVE_BYTES + 90 * MIB);
-
-      awaitRebuild(rig, lost);
+      long storedBytes = verdicts(rig).bytes();
+      assertThat(storedBytes).isGreaterThan(10 * MIB);
+      for (int node : rig.cluster.map().log(LogChain.VERDICTS).open().holders()) {
+        Health health = Objects.requireNonNull(healths.get(node));
+        DiskRoom room = new DiskRoom(health.roomBytes(), health.passingBytes());
+        assertThat(health.forStatesBytes()).isCloseTo(room.forStatesBytes(storedBytes), within(MIB));
+      }
     }
   }
 
