@@ -11,6 +11,7 @@ import io.slicewatch.server.Node;
 import io.slicewatch.server.NodeSettings;
 import io.slicewatch.server.StoredState;
 import io.slicewatch.server.disk.DataFolder;
+import io.slicewatch.server.process.HeapGauge;
 import io.slicewatch.server.process.HeapWarmUp;
 import io.slicewatch.server.process.Machine;
 import io.slicewatch.server.security.ClusterKey;
@@ -185,6 +186,7 @@ final class NodeCommand implements Callable<Integer> {
       try {
         key = settings.credentials() == null ? null : ClusterKey.read(settings.credentials());
         boolean isEmpty = Membership.read(path) == null && StoredState.of(folder).isEmpty();
+        HeapGauge.start();
         warmUp(folder, settings, key, isEmpty);
         if (bootstrap != null) {
           init = isEmpty && Bootstrap.shouldFound(ClusterOption.parse(bootstrap), settings, key);

@@ -3,6 +3,7 @@ package io.slicewatch.server.http;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.server.net.HeldBytes;
+import io.slicewatch.server.process.HeapGauge;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
@@ -60,7 +61,8 @@ public final class HttpBudget {
     long routeBytes = callBytes * 3 / 4;
     long bytes = Math.min(costBytes, routeBytes);
     long limitBytes = route.role() == null ? callBytes : callBytes * 15 / 16;
-    if (admittedByRoute.getOrDefault(route, 0L) + bytes > routeBytes
+    long inRouteBytes = admittedByRoute.getOrDefault(route, 0L);
+    if ((inRouteBytes > 0 && inRouteBytes + bytes > HeapGauge.bound(routeBytes))
         || admittedBytes + bytes > limitBytes) {
       throw busy();
     }

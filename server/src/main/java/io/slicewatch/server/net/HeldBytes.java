@@ -1,6 +1,7 @@
 package io.slicewatch.server.net;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.slicewatch.server.process.HeapGauge;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -56,7 +57,7 @@ public final class HeldBytes {
     Holding before = holders.put(holder, holding);
     totalBytes += holding.bytes() - (before == null ? 0 : before.bytes());
     List<EventExecutor> toTell = new ArrayList<>();
-    while (totalBytes > limitBytes && holders.size() > 1) {
+    while (totalBytes > HeapGauge.bound(limitBytes) && holders.size() > 1) {
       Map.Entry<Holder, Holding> oldest = holders.firstEntry();
       release(oldest.getKey());
       if (!toEvict.containsKey(oldest.getValue().loop())) {

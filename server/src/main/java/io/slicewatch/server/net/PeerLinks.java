@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.server.process.Fatal;
+import io.slicewatch.server.process.HeapGauge;
 import io.slicewatch.server.security.Guard;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,7 +126,7 @@ public final class PeerLinks implements AutoCloseable {
     LinkId id = new LinkId(envelope.to().node(), TrafficKind.of(envelope));
     boolean room =
         queuedBytes.get()
-            < (id.traffic() == TrafficKind.CONTROL ? MAX_QUEUED_CONTROL_BYTES : MAX_QUEUED_BYTES);
+            < (id.traffic() == TrafficKind.CONTROL ? MAX_QUEUED_CONTROL_BYTES : HeapGauge.bound(MAX_QUEUED_BYTES));
     Envelope.Encoded frame = room ? envelope.encode() : null;
     if (frame == null || !outgoing.computeIfAbsent(id, this::newLink).offer(frame)) {
       droppedMessages.increment();

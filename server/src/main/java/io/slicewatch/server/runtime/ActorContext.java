@@ -17,6 +17,7 @@ import io.slicewatch.server.net.IoLoop;
 import io.slicewatch.server.net.Listening;
 import io.slicewatch.server.process.Threads;
 import java.time.Instant;
+import io.slicewatch.server.process.HeapGauge;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -67,7 +68,7 @@ final class ActorContext implements Context {
 
   /** Delivers a message from another node, or returns false if too many wait. */
   boolean offer(Address from, Message message, int sizeBytes) {
-    boolean crowded = WAITING_FOR_ALL_BYTES.get() > MAX_WAITING_FOR_ALL_BYTES;
+    boolean crowded = WAITING_FOR_ALL_BYTES.get() > HeapGauge.bound(MAX_WAITING_FOR_ALL_BYTES);
     if (waitingBytes.get() > (crowded ? ALWAYS_ALLOWED_BYTES : MAX_WAITING_BYTES)) {
       return false;
     }

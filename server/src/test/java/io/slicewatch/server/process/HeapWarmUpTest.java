@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -23,17 +22,7 @@ class HeapWarmUpTest {
 
   @Test
   void theCollectorHasNothingLeftToClaimInABacklog() throws IOException, InterruptedException {
-    Process node =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "@../cli/src/main/dist/conf/common.options",
-                "@../cli/src/main/dist/conf/node.options",
-                "-XX:MaxRAM=1g",
-                "-cp",
-                System.getProperty("java.class.path"),
-                HeapWarmUpTest.class.getName())
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
+    Process node = NodeJvm.start(HeapWarmUpTest.class);
 
     assertThat(node.inputReader().readLine()).asLong().isEqualTo(256 << 20);
     assertThat(node.waitFor()).isZero();
