@@ -86,7 +86,6 @@ It is fixed, as [N8722](bugs/N8722-an-empty-fetch-counted-as-a-loss.md).
 | A rule's past may end at a first event that a failover then loses (N8500). The post had no 200, and is not retried | `ChangeMarks` reports first events from the draft | Unsure | Report once that draft is committed |
 | A late `clock` gap makes suspects of violations that no time or order could spare (N8551) | `Withdrawer.couldHaveMoved` asks only whether the evidence has an event of that source | Likely | Spare a failure that its own event decides |
 | Each post without times copies a map of up to 64 types at its node, and again at its lane (N951). Each keyed post logs one more note (N664) | `LastPosts.and`, and `PostIntake.giverOf` | The work is sure, and its cost is not measured | Update the map in place |
-| The census of kept files takes the square of a lane's files, every 30 s | `KeptCensus.firstAlone` starts at the first file for each | The same | One sweep in order of offset |
 | The agent reads all the zeros at a log's end at each look, if they are written and no hole (N8613) | `WrittenPart.endIn` remembers nothing of such a file | The same | Read past the last end only when the file's length or time changes, and now and then |
 
 ### Held, or read with no lead

@@ -35,6 +35,20 @@ Copies used to outrank events. They no longer do: a refused event is soon lost f
 - That passing bytes could be counted as they are. After a trim they fall at once, and free space rises up to seconds later, so the share would dip by the whole backlog. The budget keeps the peak of the last 10 s. This was reasoned, and is in `DiskBudgetTest`.
 - That a test which still lost verdicts had too small a margin. With twice the events it lost as many: the shards' memory had grown by 22 MiB for some seconds, and with it the room for checkpoints.
 
+## A copy that fits nowhere
+
+The order above says who stops first. It cannot help when a state that stays is too large for its disk, as in [N8463](bugs/N8463-a-replacement-fills-a-small-disk.md). None of the other options was built.
+
+| Option | Outcome |
+|---|---|
+| **The controller adds up what the copy needs** | Chosen. It said 2,965 MiB for a state that had stalled a disk of 2,500 MiB, and had fitted one of 4,000 |
+| Compare with the free space alone | On a cluster that is weeks old, verdicts and kept events fill much of a disk, and would yield. Sound repairs would be refused |
+| The new copy refuses, and its node is shunned | It knows its disk best. But shunning moves all of a node's work, onto disks that are as full, and the empty copy pins the log |
+| Try, and give the copy up once events stop | It needs no estimate, but stops intake at each try |
+| Trim behind the one checkpoint that is left | Intake would go on for good. But a node that is only down and one destroyed disk would then lose accepted events |
+
+A wrong refusal is as bad as a wrong try, only later. So a copy is refused only if it would leave no pair of disks for the lanes.
+
 ## Cost
 
 A backlog gets two thirds of the room that it had. Lanes that a stated delay keeps large can no longer push verdicts below half of a disk, so they push back instead. A disk that could not take its part of a lost node's lanes is low, which stops balancing.

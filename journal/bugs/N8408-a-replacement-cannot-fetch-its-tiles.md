@@ -1,6 +1,6 @@
 # N8408: with under 512 MiB free, a lost copy was never replaced, and no lane was trimmed
 
-State: partly fixed
+State: fixed
 
 **Found by** [strained seeds](../strained-seeds.md) 16000000001 and 16000000004.
 
@@ -17,6 +17,6 @@ Other new copies still stop at 512 MiB, so that balancing never takes the room o
 
 **Limit.** Tiles that do not fit beside that room are still refused. The range then has one copy, and its lanes grow, until there is more disk. What a stated delay keeps in the lanes counts as if a trim would free it.
 
-**Left.** On real processes at `e6b1b1ac`, the tester's `repair_stops_intake.py` still stalls with 316 MiB free: the new copy runs, but does not become a twin. It stalled before this fix too. The room kept for checkpoints is the likely cause, which was not traced.
+**The rest.** With that fix the tester's script still stalled, since the room for checkpoints took what the tiles had left. Such a copy is now not made: see [N8463](N8463-a-replacement-fills-a-small-disk.md).
 
 **Test.** `SmallDisksTest.aLostCopysReplacementGetsItsTilesThoughNoOtherTileHasRoom` failed before. Two cases of `DiskBudgetTest.aRepairsTilesTakeNoRoomThatEventsWouldHaveOnceTheLanesAreTrimmed` failed with the first fix.

@@ -826,7 +826,7 @@ read only by its author.
 | [N8405](N8405-rounding-over-a-range-was-anything.md) | fixed | a rounded quotient of a range could be anything |
 | [N8406](N8406-a-spill-keeps-the-room-of-checkpoints.md) | fixed | on a nearly full disk, a spill's dead pages kept checkpoints out for good |
 | [N8407](N8407-a-burst-crowds-the-rules-of-other-types.md) | fixed | a burst of one type gave the rules of other types a `crowded` gap |
-| [N8408](N8408-a-replacement-cannot-fetch-its-tiles.md) | partly fixed | with under 512 MiB free, a lost copy was never replaced, and no lane was trimmed |
+| [N8408](N8408-a-replacement-cannot-fetch-its-tiles.md) | fixed | with under 512 MiB free, a lost copy was never replaced, and no lane was trimmed |
 | [N8409](N8409-a-moved-newcomers-tail-starts-in-1970.md) | fixed | a lost host's gap started in 1970, and withdrew every stored violation of its types |
 | [N8410](N8410-the-oracle-ignored-an-overflow-at-a-windows-edge.md) | fixed | the oracle ignored an overflow that a window's edge allows |
 | [N8411](N8411-a-new-lanes-tail-file-hides-what-is-kept.md) | fixed | a loss of power just after a lane was added hid all earlier events from backtests |
@@ -899,7 +899,7 @@ read only by its author.
 | [N8460](N8460-a-damaged-backup-is-half-restored.md) | fixed | two kinds of damaged backup got a 500, and one left a cluster half restored |
 | [N8461](N8461-a-suspension-that-frees-nothing.md) | fixed | a rule that had filled the disks and the memory was suspended, and freed neither |
 | [N8462](N8462-alerts-are-late-after-an-allowed-stop.md) | open | just after a burst, alerts were late after a stop that `can-stop` had allowed |
-| [N8463](N8463-a-replacement-fills-a-small-disk.md) | open | a lost copy is rebuilt on a disk that is too small, and all intake stops |
+| [N8463](N8463-a-replacement-fills-a-small-disk.md) | fixed | a lost copy was rebuilt on a disk that is too small, and all intake stopped |
 | [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
