@@ -86,7 +86,8 @@ final class KeptCensus {
   /**
    * A tail file may end with entries that were never committed, so it stands in only for itself.
    */
-  private static long firstAlone(KeptFile file, List<Extent> namesakes, NavigableMap<Long, Long> runs) {
+  private static long firstAlone(
+      KeptFile file, List<Extent> namesakes, NavigableMap<Long, Long> runs) {
     long offset =
         namesakes.stream()
             .filter(other -> other.file().node() != file.node())

@@ -40,7 +40,8 @@ class KeptCensusTest {
     return LongStream.range(file.firstOffset(), extent.endOffset())
         .anyMatch(offset ->
             others.stream()
-                .noneMatch(other -> other.file().firstOffset() <= offset && offset < other.endOffset()));
+                .noneMatch(
+                    other -> other.file().firstOffset() <= offset && offset < other.endOffset()));
   }
 
   private static List<KeptFile> due(List<Extent> all) {

@@ -126,7 +126,9 @@ public final class PeerLinks implements AutoCloseable {
     LinkId id = new LinkId(envelope.to().node(), TrafficKind.of(envelope));
     boolean room =
         queuedBytes.get()
-            < (id.traffic() == TrafficKind.CONTROL ? MAX_QUEUED_CONTROL_BYTES : HeapGauge.bound(MAX_QUEUED_BYTES));
+            < (id.traffic() == TrafficKind.CONTROL
+                ? MAX_QUEUED_CONTROL_BYTES
+                : HeapGauge.bound(MAX_QUEUED_BYTES));
     Envelope.Encoded frame = room ? envelope.encode() : null;
     if (frame == null || !outgoing.computeIfAbsent(id, this::newLink).offer(frame)) {
       droppedMessages.increment();

@@ -69,7 +69,11 @@ public final class HeapGauge {
     Map<String, MemoryUsage> after =
         GarbageCollectionNotificationInfo.from(notice).getGcInfo().getMemoryUsageAfterGc();
     long liveBytes =
-        pools.stream().map(after::get).filter(Objects::nonNull).mapToLong(MemoryUsage::getUsed).sum();
+        pools.stream()
+            .map(after::get)
+            .filter(Objects::nonNull)
+            .mapToLong(MemoryUsage::getUsed)
+            .sum();
     if (liveBytes > FULL_BYTES) {
       boolean isNews = !isFull();
       fullNs = System.nanoTime();

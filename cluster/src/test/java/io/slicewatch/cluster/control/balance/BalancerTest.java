@@ -614,6 +614,7 @@ class BalancerTest {
         false,
         Loads.Allowance.NONE,
         0,
-        new Payback(), Loads.NONE.disks());
+        new Payback(),
+        Loads.NONE.disks());
   }
 }

@@ -386,7 +386,8 @@ class SmallDisksTest {
       for (int node : rig.cluster.map().log(LogChain.VERDICTS).open().holders()) {
         Health health = Objects.requireNonNull(healths.get(node));
         DiskRoom room = new DiskRoom(health.roomBytes(), health.passingBytes());
-        assertThat(health.forStatesBytes()).isCloseTo(room.forStatesBytes(storedBytes), within(MIB));
+        assertThat(health.forStatesBytes())
+            .isCloseTo(room.forStatesBytes(storedBytes), within(MIB));
       }
     }
   }
