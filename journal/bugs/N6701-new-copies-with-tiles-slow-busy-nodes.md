@@ -22,4 +22,4 @@ At full size `pile-up-tenth` then had a p99 of 1.5 s. `long-lived` with no page 
 
 **What is open.** On nodes of one core that had no CPU to spare, a forced cut made alerts 3.3 s late, and a restart 2.3 s. The restarted node needed 37 s until both copies ran, since one took its twin's state. A copy that loads still keeps its rows until memory is tight, so the live copies send theirs to tiles.
 
-**Tests.** `TileSetTest.rowsThatStayAreWrittenOnceHoweverManyTilesThereAre` and `ColdSnapshotTest` count the bytes. What is open has none, since simulated turns take no time.
+**Tests.** `TileSetTest.rowsThatStayAreWrittenOnceHoweverManyTilesThereAre` and `ColdSnapshotTest` count the bytes. Of what is open, `RingEvictorTest.aCopyThatLoadsIdleRowsSendsThoseToTilesAndNotALiveCopysRowsInUse` shows the last part, and is expected to fail: 74,000 of a live copy's rows in use go to tiles. The delays have no test, since simulated turns take no time.

@@ -17,4 +17,4 @@ State: open
 
 **Fix.** A row is written once, and a node has at most four writers. The bug stays open until it has been run at 200M.
 
-**Test.** None. `bench/listing 200000000 16g 15` shows it.
+**Test.** `RingEvictorTest.withRoomToSpareTheRowsOfAFastFillLeaveOverTenSecondsAtLeast` is expected to fail: 57% of the tiles are written in one second of event time. It shows the cause. `bench/listing 200000000 16g 15` shows the delay.

@@ -12,4 +12,5 @@ The ranges then looked too large. Each had about 430 MB, so their moves [had pai
 
 **To try.** Count a copy as stuck only by how far it trails the others, as for lanes, unless an idle node has joined. Rehearse a loss.
 
-**Test.** None. Four variants were tried in the balancer's model, with events that cost two to six times as much for up to a minute and a lag that grew. The balancer took no step in any, so the model lacks what set it off.
+**Test.** `RepeatedAssignmentsTest.norAreRangesThatAllLoseGroundAlikeAfterAStall` is expected to fail. In the balancer's model of 64 nodes, ranges whose cost doubles are cut though none is short of CPU. It shows the steps, and not that they harm.
+Four earlier variants of the model had taken no step.

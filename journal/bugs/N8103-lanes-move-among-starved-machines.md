@@ -15,4 +15,5 @@ If the node really holds everyone up, its heirs soon have idle time, and it is e
 
 **Test.** `SlowNodeTest.aStarvedPrimaryKeepsItsLogsUntilItsHeirHasTimeToSpare`, which failed without the fix. The runs on six machines were not repeated, so the gain is not measured.
 
-**Left.** An heir with a tenth of its time idle may still be unable to carry the lane, and moves off a slow disk have no price. Neither has a test, since the simulator charges nothing for a packet.
+**Left.** An heir with a tenth of its time idle may still be unable to carry the lane, and moves off a slow disk have no price. The first has no test, since the simulator charges nothing for a packet. For the second, `SlowNodeTest.aLaneDoesNotWanderAmongStarvedMachinesForTheirSlowSyncs` is expected to fail: a lane visits all five nodes in 90 s.
+Keeping a lane on any node that has no idle time would end that, but in an overload it would also keep it on a disk that is failing.

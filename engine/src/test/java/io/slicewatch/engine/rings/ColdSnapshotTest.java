@@ -14,15 +14,12 @@ import org.junit.jupiter.api.Test;
 
 /** What a cut or a move costs. {@code TiersAreInvisibleTest} checks what arrives. */
 class ColdSnapshotTest {
-  private static final String RULES =
-      "rule kept per hold { state start { on hold -> open } state open { after 7d -> done }}";
-
   @Test
   void aPieceIsSentItsOwnRowsAloneAndWritesThemOnce() {
     HeapTileFiles files = new HeapTileFiles();
     HeapTileFiles piecesFiles = new HeapTileFiles();
     PositionRange quarter = PositionRange.part(1, 4);
-    try (HoldRings holds = new HoldRings(RULES, true);
+    try (HoldRings holds = new HoldRings(HoldRings.KEPT, true);
         Engine piece = Engine.create(holds.engine.program(), quarter, new Sources(), _ -> {})) {
       piece.useRings();
       holds.engine.limitMemory(new MemoryBudget(8 << 20), files.newFolder());
@@ -50,7 +47,7 @@ class ColdSnapshotTest {
   @Test
   void aMoveChecksTilesOffTheEnginesThread() {
     HeapTileFiles files = new HeapTileFiles();
-    try (HoldRings holds = new HoldRings(RULES, true)) {
+    try (HoldRings holds = new HoldRings(HoldRings.KEPT, true)) {
       holds.engine.limitMemory(new MemoryBudget(8 << 20), files.newFolder());
       fill(holds);
       files.holdsJobs = true;

@@ -37,6 +37,9 @@ final class HoldRings implements AutoCloseable {
       }
       """;
 
+  static final String KEPT =
+      "rule kept per hold { state start { on hold -> open } state open { after 7d -> done }}";
+
   static final String CHILDREN =
       """
       rule children per account, hold {

@@ -1,11 +1,17 @@
 package io.slicewatch.engine.rings;
 
+import static io.slicewatch.engine.rings.HoldRings.KEPT;
 import static io.slicewatch.engine.rings.HoldRings.SECOND;
 import static io.slicewatch.engine.rings.HoldRings.SETTLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Restore;
+import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.TileCarriage;
 import io.slicewatch.engine.memory.HeapTileFiles;
 import io.slicewatch.engine.memory.MemoryBudget;
+import io.slicewatch.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Which rows leave. Each that comes back has cost a write and a read for little. */
@@ -89,6 +95,67 @@ class RingEvictorTest {
 
       assertThat(budget.isTight()).isFalse();
       assertThat(openHoldsInTiles(holds)).isPositive();
+    }
+  }
+
+  /** The logs' syncs wait behind such a burst of writes, though nothing needs the memory. */
+  @Test
+  @KnownBug("N6902")
+  void withRoomToSpareTheRowsOfAFastFillLeaveOverTenSecondsAtLeast() {
+    try (HoldRings holds = new HoldRings(KEPT, true)) {
+      holds.spelling = Long::toString;
+      holds.engine.limitMemory(new MemoryBudget(1L << 30), new HeapTileFiles().newFolder());
+      fill(holds, 2_000_000);
+
+      long mostBytes = 0;
+      for (int second = 0; second < 120; second++) {
+        long beforeBytes = holds.engine.tileBytes();
+        for (int pass = 0; pass < 10; pass++) {
+          holds.advance(SECOND / 10);
+        }
+        mostBytes = Math.max(mostBytes, holds.engine.tileBytes() - beforeBytes);
+      }
+      assertThat(mostBytes).isPositive().isLessThanOrEqualTo(holds.engine.tileBytes() / 10);
+    }
+  }
+
+  @Test
+  @KnownBug("N6701")
+  void aCopyThatLoadsIdleRowsSendsThoseToTilesAndNotALiveCopysRowsInUse() {
+    MemoryBudget budget = new MemoryBudget(32 * MIB);
+    try (HoldRings live = new HoldRings(PILE_UP, true);
+        HoldRings donor = new HoldRings(KEPT, true);
+        HoldRings loading = new HoldRings(KEPT, true)) {
+      live.engine.limitMemory(budget, new HeapTileFiles().newFolder());
+      loading.engine.limitMemory(budget, new HeapTileFiles().newFolder());
+      fill(donor, 1_500_000);
+      live.advance(1);
+      int pass = 0;
+      while (pass < 100) {
+        playPass(live, pass++);
+      }
+
+      long mostInTiles = openHoldsInTiles(live);
+      Restore restore = loading.engine.restore();
+      try (Snapshot snapshot = donor.engine.snapshot(PositionRange.ALL, TileCarriage.FILES)) {
+        for (byte[] chunk; (chunk = snapshot.nextChunk()) != null; ) {
+          restore.add(chunk);
+          playPass(live, pass++);
+          mostInTiles = Math.max(mostInTiles, openHoldsInTiles(live));
+        }
+      }
+      restore.finish();
+      assertThat(mostInTiles).isZero();
+    }
+  }
+
+  /** Opens a million holds a second. */
+  private static void fill(HoldRings holds, int count) {
+    for (int hold = 0; hold < count; hold++) {
+      holds.step("hold", 0, hold);
+      if (hold % 100_000 == 0) {
+        holds.advance(SECOND / 10);
+      }
     }
   }
 }

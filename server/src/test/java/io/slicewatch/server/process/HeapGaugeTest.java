@@ -6,7 +6,6 @@ import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.slicewatch.server.net.HeldBytes;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -57,7 +56,6 @@ class HeapGaugeTest {
       System.gc();
       heard.acquire();
     }
-    Reference.reachabilityFence(backlog);
-    System.exit(0);
+    System.exit(backlog.size() == STEPS * BLOCKS_A_STEP ? 0 : 1);
   }
 }

@@ -8,7 +8,9 @@ import io.slicewatch.cluster.runtime.CoreUse;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -274,6 +276,44 @@ class SlowNodeTest {
       rig.ping(20);
 
       assertThat(rig.takeWorstAlert()).isLessThan(Duration.ofSeconds(3));
+    }
+  }
+
+  @Test
+  @KnownBug("N1520")
+  void norDoesItKeepItsLogsForLongBecauseAnotherNodeWasSlowJustBefore() {
+    try (Pingers rig = new Pingers(3, 2, 0)) {
+      int leader = rig.statusAt(0).leader();
+      int other = (leader + 1) % 3;
+      losePackets(rig, other, 20);
+      rig.pingUntil(() -> !rig.writesToALog(other), 20);
+      losePackets(rig, other, 0);
+      rig.ping(3);
+
+      losePackets(rig, leader, 20);
+      rig.ping(15);
+
+      assertThat(rig.writesToALog(leader)).isFalse();
+    }
+  }
+
+  /** Whichever machine leads the lane has no CPU left for its disk's syncs, so no move helps. */
+  @Test
+  @KnownBug("N8103")
+  void aLaneDoesNotWanderAmongStarvedMachinesForTheirSlowSyncs() {
+    try (Pingers rig = new Pingers(5, 1, 0)) {
+      rig.cluster.hosts().forEach(host -> host.setCoreUse(new CoreUse(1, 0.7)));
+      Set<Integer> primaries = new HashSet<>();
+      for (int second = 0; second < 90; second++) {
+        int primary = rig.primaries().getFirst();
+        primaries.add(primary);
+        for (Host host : rig.cluster.hosts()) {
+          host.disk().setSyncTime(Duration.ofMillis(host.id() == primary ? 450 : 2));
+        }
+        rig.ping(1);
+      }
+
+      assertThat(primaries).hasSizeLessThanOrEqualTo(2);
     }
   }
 

@@ -6,6 +6,9 @@ import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.map.Member.Fitness;
 import io.slicewatch.engine.PositionRange;
+import java.util.List;
+import java.util.ArrayList;
+import io.slicewatch.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** The balancer's answer to a passing trouble must not make that trouble worse. */
@@ -20,6 +23,24 @@ class RepeatedAssignmentsTest {
     model.sharedSpeed = 0.08;
 
     assertThat(model.decisionsIn(60)).isEmpty();
+  }
+
+  /** Doubt doubles the cost of events for a while. All ranges are as late, and none is short of CPU. */
+  @Test
+  @KnownBug("N8102")
+  void norAreRangesThatAllLoseGroundAlikeAfterAStall() {
+    Model model = new Model(1, 64, 64, 1);
+    model.spread(PositionRange.ALL, 4, 150e6);
+    model.run(150);
+    model.spread(PositionRange.ALL, 4, 0);
+
+    List<String> steps = new ArrayList<>();
+    for (int second = 0; second < 45; second++) {
+      model.sharedLagSeconds = 10 + second / 2.0;
+      steps.addAll(model.decisionsIn(1));
+    }
+
+    assertThat(steps).isEmpty();
   }
 
   @Test
