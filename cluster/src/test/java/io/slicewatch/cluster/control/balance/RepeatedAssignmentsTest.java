@@ -6,9 +6,9 @@ import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.map.Member.Fitness;
 import io.slicewatch.engine.PositionRange;
-import java.util.List;
-import java.util.ArrayList;
 import io.slicewatch.testing.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The balancer's answer to a passing trouble must not make that trouble worse. */
@@ -25,7 +25,9 @@ class RepeatedAssignmentsTest {
     assertThat(model.decisionsIn(60)).isEmpty();
   }
 
-  /** Doubt doubles the cost of events for a while. All ranges are as late, and none is short of CPU. */
+  /**
+   * Doubt doubles the cost of events for a while. All ranges are as late, and none is short of CPU.
+   */
   @Test
   @KnownBug("N8102")
   void norAreRangesThatAllLoseGroundAlikeAfterAStall() {
