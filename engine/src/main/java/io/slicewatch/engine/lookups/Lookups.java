@@ -84,8 +84,7 @@ public final class Lookups implements Lookahead {
   public static boolean couldSpare(RuleVersion rule, GapNotice.Stretch news, long failedNs) {
     return (RuleGaps.couldChangeMatch(rule.written(), news.gap())
             && failedNs <= lastMatchedEffectNs(rule, news))
-        || (rule.hasWindows()
-            && new WindowPlan(rule).couldSpare(news, failedNs));
+        || (rule.hasWindows() && new WindowPlan(rule).couldSpare(news, failedNs));
   }
 
   /** By when another match has no more effect. Steps may renew that on an instance for ever. */
