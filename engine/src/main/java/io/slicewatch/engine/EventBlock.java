@@ -1,6 +1,7 @@
 package io.slicewatch.engine;
 
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Tags;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -277,8 +278,8 @@ public final class EventBlock {
   }
 
   /**
-   * Whether a rule takes an event through a route, or has stopped within the event's bound. Then
-   * only races need it, since it may have come before one of the rule's last steps.
+   * Whether a rule takes an event through a route, or stopped just before it. Then only races need
+   * it, since it may have come before one of the rule's last steps.
    */
   public boolean bearsOn(Route route, int event) {
     long untilNs = route.untilNs();
@@ -286,7 +287,7 @@ public final class EventBlock {
         || (untilNs == route.rule().untilNs()
             && route.fromNs() < untilNs
             && (flags[event] & LATE) == 0
-            && earliestNs(event) < untilNs
+            && earliestNs(event) - Protocol.MAX_ERROR_NS < untilNs
             && untilNs <= timesNs[event]);
   }
 

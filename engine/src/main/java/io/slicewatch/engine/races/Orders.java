@@ -73,10 +73,11 @@ final class Orders {
     for (long taken = 0; Long.bitCount(taken) < events.size(); ) {
       during.addAll(scenarios);
       long byNs = soonestEndNs(events, taken);
+      long firstLeftNs = events.get(Long.numberOfTrailingZeros(~taken)).timeNs();
       for (int i = 0; i < events.size(); i++) {
         if ((taken >>> i & 1) == 0 && (earlier[i] & ~taken) == 0) {
           ScenarioSet after = byTaken.computeIfAbsent(taken | 1L << i, _ -> new ScenarioSet());
-          alwaysFailing &= take(scenarios, events.get(i), byNs, after) ? -1 : ~(1L << i);
+          alwaysFailing &= take(scenarios, events.get(i), byNs, firstLeftNs, after) ? -1 : ~(1L << i);
         }
       }
       Map.Entry<Long, ScenarioSet> next = byTaken.pollFirstEntry();
@@ -160,7 +161,7 @@ final class Orders {
   boolean alwaysFails(List<Scenario> scenarios, SliceEvent event) {
     stepsLeft = MANY_STEPS;
     return !scenarios.isEmpty()
-        && take(scenarios, event, event.span().lastNs(), new ScenarioSet())
+        && take(scenarios, event, event.span().lastNs(), event.timeNs(), new ScenarioSet())
         && stepsLeft >= 0;
   }
 
@@ -173,12 +174,14 @@ final class Orders {
   /**
    * Collects what an event that comes by a time makes of some scenarios, and tells whether it
    * failed in all.
+   *
+   * @param firstLeftNs the earliest stamp of the events that have yet to come
    */
-  private boolean take(List<Scenario> scenarios, SliceEvent event, long byNs, ScenarioSet after) {
+  private boolean take(List<Scenario> scenarios, SliceEvent event, long byNs, long firstLeftNs, ScenarioSet after) {
     boolean alwaysFails = true;
     for (Scenario met : meeting(scenarios, event, byNs)) {
       stepsLeft--;
-      for (Scenario outcome : steps.event(met, event)) {
+      for (Scenario outcome : steps.event(met, event, Math.min(firstLeftNs, met.deadlineNs()))) {
         alwaysFails &= outcome.failures().size() > met.failures().size();
         after.add(outcome);
       }

@@ -7,7 +7,6 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
-import io.slicewatch.rules.program.Timer;
 import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
 import java.util.Arrays;
@@ -106,43 +105,25 @@ record SliceEvent(
             block.tagNs(later), block.tagGiver(later), block.timeNs(earlier), incarnation, name);
   }
 
-  /** Whether it is stamped at or after a time, and may truly have come before that. */
-  private boolean straddles(long edgeNs) {
-    return span.firstNs() < edgeNs && edgeNs <= timeNs;
-  }
-
-  /** The last time at which its text was replaced or stopped, and that it straddles, or never. */
-  long straddledNs() {
-    RuleVersion rule = route.rule();
-    return straddles(rule.untilNs())
-        ? rule.untilNs()
-        : straddles(rule.drainFromNs()) ? rule.drainFromNs() : Timer.NEVER;
-  }
-
-  /** This event, if it truly came before a time that it straddles. */
-  SliceEvent before(long edgeNs) {
-    return with(edgeNs - 1, new Span(span.firstNs(), edgeNs - 1), levels, met, causes);
-  }
-
   /** This event, for a child that has had it already but whose parents have not. */
   SliceEvent forLevels(int count) {
-    return with(timeNs, span, Math.min(levels, count), met, causes);
+    return with(Math.min(levels, count), met, causes);
   }
 
   /** This event, meeting stored times with errors. See {@link StoredTimes}. */
   SliceEvent meeting(StoredErrors errors) {
-    return with(timeNs, span, levels, errors, causes);
+    return with(levels, errors, causes);
   }
 
   SliceEvent after(Links.Causes known) {
-    return with(timeNs, span, levels, met, known);
+    return with(levels, met, known);
   }
 
-  private SliceEvent with(long newTimeNs, Span newSpan, int newLevels, StoredErrors newMet, Links.Causes newCauses) {
+  private SliceEvent with(int newLevels, StoredErrors newMet, Links.Causes newCauses) {
     return new SliceEvent(
         route,
-        newTimeNs,
-        newSpan,
+        timeNs,
+        span,
         tag,
         incarnation,
         nameInTags,

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.races.Orders.Outcome;
-import io.slicewatch.rules.program.Timer;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -269,8 +269,8 @@ final class SliceReplay {
         && trace.earliestTimerNs() >= span.lastNs()
         && !steps.dependsOnClock(trace, first)) {
       // What a lost event does in its own place is for the reasoning about gaps.
-      boolean hasOtherEffect = first.isLost() || first.straddledNs() != Timer.NEVER;
-      List<Scenario> ifTaken = hasOtherEffect ? steps.event(trace, first) : List.of();
+      boolean hasOtherEffect = first.isLost() || steps.closelyFollowsChange(first);
+      List<Scenario> ifTaken = hasOtherEffect ? steps.event(trace, first, first.span().firstNs() - Protocol.MAX_ERROR_NS) : List.of();
       takeInTrace(first);
       return ifTaken;
     }

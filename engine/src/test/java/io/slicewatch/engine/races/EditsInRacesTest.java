@@ -77,18 +77,32 @@ final class EditsInRacesTest {
     String changed = events + "rule r per k { expect pay at most once in any 1s }";
 
     for (String after : List.of(changed, events)) {
-      assertThat(failures(edited(before, after), 1010)).containsExactly("suspect");
-      assertThat(failures(edited(before, after), 1045)).containsExactly("violation");
+      Program program = edited(before, after);
+      assertThat(failures(program, 0, 1010, 50)).containsExactly("suspect");
+      assertThat(failures(program, 50, 1010, 0)).containsExactly("suspect");
+      assertThat(failures(program, 0, 1045, 50)).containsExactly("violation");
+      assertThat(failures(program, 50, 1045, 0)).containsExactly("violation");
     }
   }
 
-  private static List<String> failures(Program program, long paidMs) {
+  /** The timer is due 5 ms before it. */
+  @Test
+  void orADeadlineJustBeforeARemoval() {
+    String events = "event ship(k: key) event login(k: key) event pay(k: key) event paying(k: key) ";
+    String rule =
+        "rule r per k { state s { on ship -> t } state t { on pay -> done  after 5ms fail \"x\" -> done } }";
+
+    assertThat(failures(edited(events + rule, events), 20, 1015, 0)).containsExactly("suspect");
+    assertThat(failures(edited(events + rule, events), 20, 1045, 0)).containsExactly("violation");
+  }
+
+  private static List<String> failures(Program program, int shipBoundMs, long paidMs, int paidBoundMs) {
     List<Stamped> events =
         List.of(
             event(100, 0, "login"),
-            event(990, 0, "ship"),
-            event(paidMs, 50, "pay"),
-            event(paidMs, 50, "paying"));
+            event(990, shipBoundMs, "ship"),
+            event(paidMs, paidBoundMs, "pay"),
+            event(paidMs, paidBoundMs, "paying"));
     return new RacingShards(program, events, START_NS + 30_000L * MS, 1)
         .whole().verdicts.stream()
             .filter(verdict -> verdict.isViolation() || verdict.suspect())

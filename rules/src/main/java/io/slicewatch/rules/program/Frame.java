@@ -38,6 +38,7 @@ public final class Frame {
   private long[] ownCells = {};
   private long timeNs;
   private long shiftNs;
+  private long lastPlaceNs = Long.MAX_VALUE;
   private long racers = 1;
   private int divisors;
 
@@ -85,7 +86,17 @@ public final class Frame {
 
   /** The step's time in the trace, which decides the text of an edited rule. */
   long stampedNs() {
-    return timeNs - shiftNs;
+    return placeOf(timeNs - shiftNs);
+  }
+
+  /** The time whose text a step with some stamp is taken under. */
+  public long placeOf(long stampNs) {
+    return Math.min(stampNs, lastPlaceNs);
+  }
+
+  /** Has the steps that follow taken under the text of this time, if they are stamped later. */
+  public void placeBy(long lastNs) {
+    lastPlaceNs = lastNs;
   }
 
   /** Gives every variable its initial value. */
