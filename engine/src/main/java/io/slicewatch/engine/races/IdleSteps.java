@@ -59,7 +59,7 @@ final class IdleSteps {
     if (event.isLost() || event.span().lastNs() > before.earliestTimerNs()) {
       return false;
     }
-    for (Scenario after : steps.event(before, event)) {
+    for (Scenario after : steps.inAnyRace(before, event)) {
       if (after.hasFailed() || !after.own().isSameAs(before.own())) {
         return false;
       }

@@ -1,7 +1,6 @@
 package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.races.Orders.Outcome;
-import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -270,7 +269,7 @@ final class SliceReplay {
         && !steps.dependsOnClock(trace, first)) {
       // What a lost event does in its own place is for the reasoning about gaps.
       boolean hasOtherEffect = first.isLost() || steps.closelyFollowsChange(first);
-      List<Scenario> ifTaken = hasOtherEffect ? steps.event(trace, first, first.span().firstNs() - Protocol.MAX_ERROR_NS) : List.of();
+      List<Scenario> ifTaken = hasOtherEffect ? steps.inAnyRace(trace, first) : List.of();
       takeInTrace(first);
       return ifTaken;
     }

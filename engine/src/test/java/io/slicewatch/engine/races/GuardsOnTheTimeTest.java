@@ -3,6 +3,8 @@ package io.slicewatch.engine.races;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One guard on the time after another, each too close to call. */
 final class GuardsOnTheTimeTest extends StampedScenarios {
@@ -27,5 +29,27 @@ final class GuardsOnTheTimeTest extends StampedScenarios {
                 }
                 """))
         .containsExactly("suspect 12000");
+  }
+
+  /** If the last truly came at 1485 it did nothing, and then the other started the round. */
+  @ParameterizedTest
+  @CsvSource({"1530, suspect", "1600, violation"})
+  void aLikeEventWithAWiderBoundMayHaveTakenTheStepThatSteers(int lastMs, String kind) {
+    emit(1000, 0, "a", "open");
+    emit(1520, 0, "a", "retry");
+    emit(lastMs, 50, "b", "retry");
+
+    assertThat(
+            failures(
+                """
+                event open(k: key) event retry(k: key)
+                rule r per k {
+                  var t: int = 0
+                  state start { on open set t = time -> live }
+                  state live  { on retry if time - t < 300ms fail "too soon"
+                                on retry if time - t > 500ms set t = time }
+                }
+                """))
+        .containsExactly(kind + " " + lastMs);
   }
 }

@@ -36,6 +36,7 @@ final class MeasuredTimesPropertyTest {
       strings = {
         "state s { on a if p > 0 and abs(time - p - 1s) > 20ms set p = time fail \"x\" on a set p = time on b -> done }",
         "state s { on a if time - p < 980ms set p = time fail \"x\" on a if p > 0 and time - p > 1020ms set p = time fail \"x\" on a set p = time }",
+        "state s { on a if time - p < 300ms fail \"x\" on a if time - p > 1s set p = time on b set p = time }",
         "state s { on a set q = p, p = time on b if q > 0 and p - q > 1s fail \"x\" }",
         "state s { on a set p = time -> t } state t { on a set q = time - p, p = time on b if q > 1s fail \"x\" }",
         "state s { on a set p = time -> t } state t { on a or b if q > 2s fail \"x\" -> done on a set q = q + (time - p), p = time on b set p = time }",
@@ -53,7 +54,7 @@ final class MeasuredTimesPropertyTest {
                 .formatted(states.contains("q") ? "var q: int = 0" : "", states));
     Program program = Program.of(rules);
 
-    assertThat(RandomCase.seeds(150).mapToLong(seed -> checked(rules, program, seed)).sum())
+    assertThat(IntStream.concat(RandomCase.seeds(150), IntStream.of(189)).mapToLong(seed -> checked(rules, program, seed)).sum())
         .isPositive();
   }
 
