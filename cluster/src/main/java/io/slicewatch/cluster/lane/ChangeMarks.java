@@ -116,8 +116,11 @@ final class ChangeMarks {
     // Where every type has a past anyway, this tells only whose past need not last any longer. An
     // event that comes after this report ends that past by its notice.
     boolean onlyEvents = PastTypes.lastUntilFirstEvents(map, change);
-    Map<String, Long> used =
-        (onlyEvents ? draft : committed).firstUses().until(beforeNs, onlyEvents);
+    Map<String, Long> used = committed.firstUses().until(beforeNs, onlyEvents);
+    if (onlyEvents && !used.keySet().equals(draft.firstUses().until(beforeNs, true).keySet())) {
+      // A first event is on its way to the disks, perhaps with no notice. It may yet be lost.
+      return;
+    }
     boolean unsettled = frontier.commonNs() < beforeNs;
     unsettled |= !onlyEvents && addUnknown(map, committed, beforeNs, used);
     if (!unsettled || clock.nowNs() > beforeNs + PATIENCE_NS) {

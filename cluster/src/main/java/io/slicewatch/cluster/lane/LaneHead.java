@@ -51,7 +51,8 @@ record LaneHead(
     byte @Nullable [] compactSources,
     @JsonInclude(Include.NON_DEFAULT) long shardsAtNs,
     @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, Long> firstEventNs,
-    @JsonInclude(Include.NON_EMPTY) @Nullable List<Note.Backlog> backlogs) {
+    @JsonInclude(Include.NON_EMPTY) @Nullable List<Note.Backlog> backlogs,
+    @JsonInclude(Include.NON_NULL) Note.@Nullable Judged judged) {
   /** The order of the components of {@link StoredSource}, and of its enums, is stored. */
   record SourceList(List<StoredSource> sources) {}
 

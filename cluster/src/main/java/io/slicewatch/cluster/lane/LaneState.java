@@ -69,6 +69,7 @@ final class LaneState implements RecordSink {
   private Note.Unsettled unsettled = new Note.Unsettled(Map.of());
   private Note.Trouble trouble = Note.Trouble.NONE;
   private Note.PostGap postGap = Note.PostGap.NONE;
+  private Note.@Nullable Judged judged;
   private LaneFrontier frontier;
   private int nextRef;
   private int lastPostedRef;
@@ -460,6 +461,12 @@ final class LaneState implements RecordSink {
       case Note.TypeUsed used -> firstUses.byType().merge(used.type(), used.firstNs(), Math::min);
       case Note.FirstEvent first -> firstUses.eventsByType().put(first.type(), first.firstNs());
       case Note.Backlog backlog -> keep(backlog);
+      case Note.Judged newer -> {
+        judged = newer;
+        newer.refs().stream()
+            .filter(byRef::containsKey)
+            .forEach(ref -> source(ref).judgedUntilNs = newer.untilNs());
+      }
     }
   }
 
@@ -558,7 +565,8 @@ final class LaneState implements RecordSink {
         isCompact ? CompactForm.encode(new LaneHead.SourceList(stored)) : null,
         shardsAtNs,
         firstUses.eventsByType(),
-        List.copyOf(backlogs.values()));
+        List.copyOf(backlogs.values()),
+        judged);
   }
 
   private static LaneState of(LaneHead head) {
@@ -630,6 +638,9 @@ final class LaneState implements RecordSink {
       source.lastNs = s.lastNs();
       source.postedPromiseNs = s.postedPromiseNs();
       state.stand(source, s.phase(), s.gap(), s.sinceNs(), s.phaseOffset());
+    }
+    if (head.judged() != null) {
+      state.note(head.judged());
     }
     return state;
   }

@@ -50,7 +50,8 @@ sealed interface Note {
           NodeEnded.class,
           ShardsAt.class,
           FirstEvent.class,
-          Backlog.class);
+          Backlog.class,
+          Judged.class);
 
   /**
    * A source's first contact.
@@ -99,6 +100,9 @@ sealed interface Note {
           incarnation, Math.min(sinceNs, other.sinceNs), Math.max(untilNs, other.untilNs));
     }
   }
+
+  /** Sets {@link Source#judgedUntilNs} of these sources. Level 4. */
+  record Judged(long untilNs, List<Integer> refs) implements Note {}
 
   /** How many of the records in the block before this are of lost events. */
   record Lost(int records) implements Note {}

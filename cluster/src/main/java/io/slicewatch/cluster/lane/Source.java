@@ -145,6 +145,7 @@ final class Source {
   /**
    * If the lane has lost its end while it awaited this source: how far shards had judged. What it
    * sends from before then was judged, or lies in a gap already, so it is refused and is no news.
+   * From level 4 the log has it, for a source that posts.
    */
   long judgedUntilNs;
 

@@ -2,6 +2,7 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.kept.Backtest;
 import io.slicewatch.cluster.kept.Declared;
@@ -150,6 +151,30 @@ class KeptEventsTest extends ClusterScenario {
     assertThat(
             world.runUntil(() -> cluster.map().member(slow.id()) == null, Duration.ofSeconds(60)))
         .isTrue();
+  }
+
+  @Test
+  void aNodeThatIsBrieflyCutOffInItsDrainStillHandsItsEventsOn() {
+    operator.join();
+    trade(100);
+    var status = (ControllerStatus) operator.await(new OperatorRequest.GetStatus()).orElseThrow();
+    int leaving =
+        cluster.map().lanes().getFirst().open().holders().stream()
+            .filter(node -> node != status.leader())
+            .findFirst()
+            .orElseThrow();
+    world.network().setFilter((_, _, message) -> message instanceof EventKeeper.Inherit);
+    operator.await(new OperatorRequest.Drain(leaving, false));
+    trade(200);
+    world.network().isolate(leaving);
+    run(8000);
+    world.network().healAll();
+    world.network().setFilter((_, _, _) -> false);
+
+    assertThat(world.runUntil(() -> cluster.map().member(leaving) == null, Duration.ofSeconds(60)))
+        .isTrue();
+    run(5000);
+    assertWholeWithoutAnyOneNode();
   }
 
   @Test

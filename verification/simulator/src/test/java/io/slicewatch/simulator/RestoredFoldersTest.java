@@ -177,6 +177,38 @@ class RestoredFoldersTest extends ClusterScenario {
     assertThat(lostFrom).isNotEmpty().allMatch(offset -> offset > 0);
   }
 
+  /** The older copy has the entries that follow its head, and is not heard for a while. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itGivesUpNothingThatASilentCopyMayHaveUntilAnOperatorDoes(boolean isGone) {
+    List<Integer> holders = cluster.map().log(0).open().holders();
+    int node = holders.getFirst();
+    Application own = sourceOfLane(0);
+    List<FakeDisk.Image> older = images();
+    run(400_000);
+    older.set(node, withDamagedHeads(images().get(node)));
+    List<Long> lostFrom = startsOfLosses(0);
+    world
+        .network()
+        .setFilter((from, _, message) ->
+            from.equals(Address.log(node, 0))
+                && message.getClass().getSimpleName().equals("Fetch"));
+    putBack(older);
+    assertThat(lostFrom).isEmpty();
+
+    world.network().setFilter((_, _, _) -> false);
+    if (isGone) {
+      world.host(holders.getLast()).kill();
+      run(20_000);
+      operator.await(new OperatorRequest.Vouch(node, true));
+    }
+    run(40_000);
+    own.emit("bad", Map.of("case", "after"));
+    run(10_000);
+
+    assertThat(violated()).containsExactly("after");
+  }
+
   private Application sourceOfLane(int lane) {
     for (int i = 0; ; i++) {
       Application next = connect("own" + i, "bad");

@@ -360,4 +360,24 @@ class LaneTest {
         .filteredOn(Command.LanePast.class::isInstance)
         .containsOnly(new Command.LanePast(0, 1, Set.of("capture")));
   }
+
+  @Test
+  void butNotOneThatAFailoverLoses() {
+    long beforeNs = rig.nowNs() + MS;
+    rig.run(10);
+    rig.decide(new Change(1, Map.of(), false, Change.UNDECIDED, Set.of(), false));
+    rig.run(260);
+    rig.stalled = true;
+    payments.send(0, "a", beforeNs);
+    rig.run(2100);
+    rig.decide(new Change(1, Map.of(), false, rig.frontier.markNs() + 1, Set.of(), false));
+    rig.failOver(100);
+    rig.stalled = false;
+    rig.run(1000);
+
+    assertThat(rig.transcript).doesNotContain("a");
+    assertThat(rig.toAgent)
+        .filteredOn(Command.LanePast.class::isInstance)
+        .containsOnly(new Command.LanePast(0, 1, Set.of()));
+  }
 }

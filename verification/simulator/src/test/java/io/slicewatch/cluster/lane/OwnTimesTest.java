@@ -130,6 +130,28 @@ class OwnTimesTest {
   }
 
   @Test
+  void norAreTheyAfterAFailoverWhileTheyAreSentAgain() {
+    send(relayed(new Posted(RULES), 0, rig.nowNs(), false));
+    byte[] head = rig.head();
+    Posted record = new Posted(RULES);
+    record.line("", "tick", "judged", rig.nowNs(), Post.ABSENT, false);
+    send(relayed(record, 0, rig.nowNs(), false));
+    for (int i = 0; i < 10; i++) {
+      send(relayed(new Posted(RULES), 1, rig.nowNs(), false));
+    }
+    rig.restoreTo(head);
+    rig.run(200);
+    rig.failOver(500);
+    rig.run(200);
+
+    send(relayed(record, 0, rig.nowNs(), false));
+    assertThat(rig.transcript).containsExactly("judged");
+
+    send(relayed(record, 1, rig.nowNs(), false));
+    assertThat(rig.transcript).containsExactly("judged", "refused judged");
+  }
+
+  @Test
   void numbersThatARestoreLostAreNoGapInWhatWasJudged() {
     send(new Posted(RULES).event("shop", "tick", "kept").numbered(0));
     byte[] head = rig.head();
