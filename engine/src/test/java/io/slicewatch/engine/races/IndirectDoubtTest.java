@@ -287,6 +287,23 @@ final class IndirectDoubtTest extends StampedScenarios {
     assertTwinsAgree(READS_A_SUM);
   }
 
+  @ParameterizedTest
+  @CsvSource({"9000, violation", "1201, suspect"})
+  void aLineThatWouldOverflowCountsOnlyIfARaceCouldLeadToIt(long otherMs, String verdict) {
+    emit(1000, 0, "x", "a", Long.MAX_VALUE);
+    emit(1001, 0, "x", "a", 5);
+    emit(1200, 50, "x", "b");
+    emit(otherMs, 50, "y", "c");
+    emit(otherMs + 2000, 0, "y", "d");
+    emit(20_000, 0, "x", "b");
+    String body =
+        "var t: int = 0 window w = sum(a.n) in any 1s state s { on c set t = t - 1 on d set t = t + 1"
+            + " on b if t >= 0 fail \"x\" -> s on b if w > 2 fail \"y\" }";
+
+    assertThat(failures(rule(body))).containsExactly(verdict + " 1200", verdict + " 20000");
+    assertTwinsAgree(rule(body));
+  }
+
   @Test
   void anInstanceThatAnotherOrderOfAWindowsSumFreezesStaysInDoubt() {
     emit(1000, 0, "x", "a", Long.MAX_VALUE);

@@ -45,7 +45,7 @@ public final class Oracle {
           event.isAccepted() || trace.mayBeLost(event),
           () -> "no fault of its source excuses the loss of " + event);
       Invariant.NO_FALSE_VIOLATION.require(
-          !event.isAccepted() || !trace.isIgnored(event),
+          !trace.wasSeen(event) || !trace.isIgnored(event),
           () -> "the witness saw an event whose condition does not hold: " + event);
     }
     OracleTally tally = OracleTally.NONE;

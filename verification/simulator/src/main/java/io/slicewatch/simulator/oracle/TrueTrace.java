@@ -2,6 +2,7 @@ package io.slicewatch.simulator.oracle;
 
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.Interpreter;
+import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Emission;
@@ -44,6 +45,7 @@ final class TrueTrace {
 
   private final BitSet tooUncertain = new BitSet();
   private final BitSet ignored = new BitSet();
+  private final BitSet witnessedSerials = new BitSet();
   private final List<TrueEvent> bySerial = new ArrayList<>();
   private final List<TrueEvent> events;
 
@@ -58,6 +60,10 @@ final class TrueTrace {
     witnessed.stream()
         .filter(TrueTrace::tellsOfDrop)
         .forEach(drop -> dropsNs.put(serialOf(drop), drop.timeNs()));
+    RuleSet file = RuleSet.compile(tenant.rules().text());
+    witnessed.stream()
+        .filter(verdict -> tellsOfIgnoredWaiter(verdict, file))
+        .forEach(suspect -> stampsNs[serialOf(suspect)] = suspect.timeNs());
     Map<String, TrueEvent> previous = new HashMap<>();
     for (Emission emission : emissions) {
       if (tenant.isJudgedInTrueTime()) {
@@ -69,7 +75,6 @@ final class TrueTrace {
       }
     }
     keepLostEventsInTheirSourcesOrder();
-    RuleSet file = RuleSet.compile(tenant.rules().text());
     bySerial.stream()
         .filter(event -> Interpreter.failsItsCondition(file, event.at(0)))
         .forEach(event -> ignored.set(event.emission().serial()));
@@ -106,10 +111,16 @@ final class TrueTrace {
 
   /**
    * Whether its declaration's {@code if} does not hold, so that not even the witness may see it. It
-   * stays in the trace only if it may have been lost, since the cluster then cannot test that.
+   * stays in the trace only if it may have been lost or was partly late, since the cluster then
+   * cannot test that.
    */
   boolean isIgnored(TrueEvent event) {
     return ignored.get(event.emission().serial());
+  }
+
+  /** Whether the witness has a violation for it. */
+  boolean wasSeen(TrueEvent event) {
+    return witnessedSerials.get(event.emission().serial());
   }
 
   /** An accepted event as it is, a reported drop as if it had been accepted, or else nothing. */
@@ -126,6 +137,23 @@ final class TrueTrace {
         && verdict.gaps().stream().anyMatch(gap -> gap.cause().equals("dropped"));
   }
 
+  /**
+   * A post that has waited may be accepted and partly late. The record of that has only keys, so the
+   * witness suspects even an event whose {@code if} does not hold, and only so shows its stamp.
+   */
+  private boolean tellsOfIgnoredWaiter(Verdict verdict, RuleSet file) {
+    if (!verdict.suspect()
+        || verdict.isAboutWholeRule()
+        || verdict.gaps().stream().noneMatch(gap -> gap.cause().equals("late"))) {
+      return false;
+    }
+    Emission emission = history.emissions().get(serialOf(verdict));
+    return history.hasWaited(emission)
+        && !history.mayBeLost(emission)
+        && Interpreter.failsItsCondition(
+            file, TraceEvent.of(emission.type(), emission.source(), 0, emission.fields()));
+  }
+
   private static int serialOf(Verdict witnessed) {
     return Integer.parseInt(witnessed.binding().getOrDefault(TenantRules.SERIAL, ""));
   }
@@ -136,6 +164,7 @@ final class TrueTrace {
         stampsNs[serial] == TrueEvent.NOT_ACCEPTED,
         () -> "applied twice, first at " + stampsNs[serial] + ": " + seen.toJson());
     stampsNs[serial] = seen.timeNs();
+    witnessedSerials.set(serial);
   }
 
   /**
