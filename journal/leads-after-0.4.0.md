@@ -80,10 +80,10 @@ It is fixed, as [N8722](bugs/N8722-an-empty-fetch-counted-as-a-loss.md).
 
 ### 5. Smaller ones
 
+Two were true, and are fixed as [N8801](bugs/N8801-a-restored-lane-gives-up-what-a-silent-copy-has.md) and [N8802](bugs/N8802-a-lost-first-event-ends-a-past.md).
+
 | Lead | Cause | How sure | Fix |
 |---|---|---|---|
-| A restored lane gives up entries, with a gap, that its other disk has (N8251). It takes a pause of that node during the replay | `Failover.mayEndEarly` counts 100 ticks without an entry, whether or not the other node answers | Likely, and narrow | Count only the ticks in which it answers |
-| A rule's past may end at a first event that a failover then loses (N8500). The post had no 200, and is not retried | `ChangeMarks` reports first events from the draft | Unsure | Report once that draft is committed |
 | A late `clock` gap makes suspects of violations that no time or order could spare (N8551) | `Withdrawer.couldHaveMoved` asks only whether the evidence has an event of that source | Likely | Spare a failure that its own event decides |
 | Each post without times copies a map of up to 64 types at its node, and again at its lane (N951). Each keyed post logs one more note (N664) | `LastPosts.and`, and `PostIntake.giverOf` | The work is sure, and its cost is not measured | Update the map in place |
 | The census of kept files takes the square of a lane's files, every 30 s | `KeptCensus.firstAlone` starts at the first file for each | The same | One sweep in order of offset |

@@ -17,5 +17,15 @@ The first draft acknowledged them as repeats. A model that reviewed it showed th
 
 **Cost.** Records of a source that was behind at the loss are refused, up to what any rule had judged.
 
-**Left.** Only what no design can know: a client that truly skipped numbers before the loss, or a record that is truly late in that stretch, looks the same, and withdraws nothing. The mark for repeats lasts for one term as primary. If the lane fails over while
-Kafka is still being read again, the rest is late, which is the safe side.
+**Left.** Only what no design can know: a client that truly skipped numbers before the loss, or a record that is truly late in that stretch, looks the same, and withdraws nothing.
+
+## A failover while Kafka is read again
+
+The mark lasted for one term as primary. After a failover the rest of the records were logged as late, and withdrew true violations.
+
+**Fix.** From level 4 the first entry after a loss has a note, `Judged`, with the time and the sources that post, and the head keeps the last one. The mark ends as before, when the source promises a later time.
+Working it out from the log's last loss was dropped: that has the time of the loss and not what shards had judged, and is forgotten at a trim.
+
+**Test.** `OwnTimesTest.norAreTheyAfterAFailoverWhileTheyAreSentAgain` failed before.
+
+**Cost.** A few bytes in the head for each such source. Until the upgrade is finalized, the mark still lasts for one term.

@@ -6,6 +6,7 @@ State: open
 
 **How it shows.** `steady_r2` says that the match of a posted `steady_e3` at 33.9 s is not certain, with the cause `unsure`. The shards are overloaded, but no other fault has begun. The oracle knows no race, loss or gap for that binding.
 
-**Cause.** Not traced. It may be the oracle's mistake. The seed's earlier `delayed` gap ([N8506](N8506-a-prompt-repeat-is-taken-for-an-overtaken-post.md)) may have hidden it.
+**Cause.** The product's. A tag from the future had lifted one source's stamps by up to 0.8 s, so five of its origins under one key raced with one of another source. The last of the five surely followed them all.
+But a key keeps three origins, and the oldest two become one. If those are of two sources, that one has the later end of their bounds and no source, so nothing shows that it came before the last.
 
-**Test.** None but the seed.
+**Test.** The seed, in `seeds.csv`.

@@ -931,3 +931,9 @@ read only by its author.
 | [N8720](N8720-a-new-type-reached-back-to-the-first-wait.md) | fixed | a new type of a client that is always late withdrew old violations |
 | [N8721](N8721-old-verdicts-kept-tiles-off-a-disk.md) | fixed | a rule was suspended while old verdicts held the disk |
 | [N8722](N8722-an-empty-fetch-counted-as-a-loss.md) | fixed | Kafka's audit took an empty answer for a loss, or failed on it |
+| [N8800](N8800-a-drain-drops-a-cut-off-nodes-events.md) | fixed | a drain dropped the kept events of a node that was cut off for 4 s |
+| [N8801](N8801-a-restored-lane-gives-up-what-a-silent-copy-has.md) | fixed | a restored lane gave up entries that its silent other copy had |
+| [N8802](N8802-a-lost-first-event-ends-a-past.md) | fixed | a first event that a failover lost could end a rule's past |
+| [N8803](N8803-a-race-suspect-with-no-racer.md) | fixed | a line that a step never reached made it a `race:` suspect |
+| [N8804](N8804-the-oracle-lacked-an-ignored-late-event.md) | fixed | the oracle lacked a partly late event whose `if` does not hold |
+| [N8805](N8805-the-oracle-demanded-a-trim-inside-a-delivery.md) | fixed | the oracle demanded a trim inside a delivery |

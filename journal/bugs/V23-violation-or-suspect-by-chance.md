@@ -86,4 +86,9 @@ Without the test for a mark it finds one in its first 1,000. Its first form drew
   That needs those events marked for the sieve, and was not built.
 - News that nobody was waiting for, such as a newcomer's late event, is placed before the step. The violation is withdrawn if that could have averted it. Seed 93003101 shows it.
 
-Of the nine, 97000711 is in `seeds.csv`. None was traced.
+Of the nine, 97000711 is in `seeds.csv`. None was traced. Two later seeds were, and are listed there too. In both the stored violation is true, and all other checks pass.
+
+| Seed | Which | Why the engine knows less |
+|---|---|---|
+| 14500000182 | The first | The account's `close` came in the same nanosecond as the hold. A mark keeps only its time, so the `close` may have met an earlier instance. Reading the order from the row's evidence would mend only such ties, and was not tried |
+| 8000004143 | The second | A newcomer's capture and release, sent before the step, arrived 4 s after the scout had judged it. No scout can know of those. Only an engine that ignored them until it had published the same violation would agree, and that alert might be false |

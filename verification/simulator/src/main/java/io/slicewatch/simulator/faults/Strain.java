@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.log.LogActor;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.node.NodeAgent;
@@ -76,6 +77,10 @@ public final class Strain implements Backlog {
   private static final long RESERVE_BYTES = 64 << 20;
 
   private static final long MOST_ROOM_BYTES = 16 << 20;
+
+  /** A copy lets go of a delivery's entries all at once. That may keep this much from a trim. */
+  private static final long MOST_DELIVERED_BYTES = 4 << 20;
+
   private static final Duration TRIMMED_WITHIN = Duration.ofMinutes(3);
 
   private final SimulatedCluster cluster;
@@ -214,7 +219,15 @@ public final class Strain implements Backlog {
         ends.put(lane.id(), log.status().committedEnd());
       }
     }
-    // A copy keeps the entries of its last few seconds, so the lanes go well past those first.
+    // A copy keeps the deliveries of its last few seconds, so the lanes go well past those first.
+    Map<Integer, Long> keptFrom = new TreeMap<>(ends);
+    world.network().addObserver((_, _, message) -> {
+      if (message instanceof Delivery sent
+          && sent.toOffset() > ends.getOrDefault(sent.lane(), Long.MAX_VALUE)
+          && sent.entryBytes() <= MOST_DELIVERED_BYTES) {
+        keptFrom.merge(sent.lane(), sent.fromOffset(), Math::min);
+      }
+    });
     world.runFor(Duration.ofSeconds(15));
     Host lost = Collections.max(cluster.hosts(), comparingLong(host -> host.disk().usedBytes()));
     List<FakeDisk> disks =
@@ -230,7 +243,7 @@ public final class Strain implements Backlog {
     world.costs().setPriceOfTurn(EASED_TURN_NS);
     BooleanSupplier areTrimmed =
         () ->
-            ends.entrySet().stream()
+            keptFrom.entrySet().stream()
                 .allMatch(end -> cluster.map().log(end.getKey()).trimOffset() >= end.getValue());
     for (long left = TRIMMED_WITHIN.toSeconds(); left > 0 && !areTrimmed.getAsBoolean(); left--) {
       world.runFor(Duration.ofSeconds(1));
