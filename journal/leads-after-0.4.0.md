@@ -5,7 +5,7 @@ Their finds have files in [bugs](bugs/README.md). **The fixes of endings, of the
 
 | Lead | Seen |
 |---|---|
-| A node that goes back to 0.4.0 keeps its tiles on disk, until it is upgraded again or the shard moves | Once |
+| A node that goes back to 0.4.0 keeps its tiles on disk | Once. It is [N8806](bugs/N8806-going-back-leaves-tiles.md) |
 | A lost node's copies are rebuilt on survivors that lack the memory, which could cost a rule its instances. See [the run](ten-minutes-of-backlog.md#what-it-showed) | Once, with no rule suspended |
 | Two scenarios of the record check under a backlog, with a kill and with an outage, failed. Lists lacked instances, which fits the first page's `as_of`. The second also had 53 needless `inconclusive` verdicts, mostly `late`. The other seven were not run | Once each, at a load of over 50 |
 | `can-stop --wait` rightly said no for 100 s, as the twin lost ground. So its script could not finish | The same |

@@ -47,3 +47,10 @@ A second reading weighed keeping the IDs of what is pushed out until the checkpo
 - **The log does not know the checkpoints.** It would have to keep every ID for 20 minutes, or be told of each copy's checkpoint.
 
 Marks by rule and range remain the one way whose size does not grow with the storm.
+
+A third reading looked at the copies instead of the log. A copy could note on its own disk how far its verdicts have been acknowledged, and publish nothing below that in a replay. It was not built:
+
+- It does not close the bug. A twin that trails, or a new copy, publishes those verdicts for the first time.
+- After the verdict log has been put back from a copy, a replay stores again what that lacks. With such a note those alerts would be lost.
+
+The log alone cannot close it. With B bits it has at most 2^B states, so after enough verdicts two storms with different IDs leave it the same. A verdict of only the first is then a repeat in one run and new in the other.

@@ -50,12 +50,21 @@ Three more were tightened with [N130](N130-proofs-through-readers.md), [N156](N1
 
 Excuses have since been narrowed to one message, and [three more exemptions](../checks-restored.md) were tightened.
 
+Two more were tightened before 0.5.0:
+
+| What was loose | Now |
+|---|---|
+| Any event that a look-up needs excused all doubt of that rule if it was lost, or only might have been | It does so only if the rule reported a `late` gap of its source at its time. A drop excuses just the matches that it leaves open. In 40 seeds with such faults, 18,004 violations are demanded where 17,928 were. The gain is small, since most of those runs have a lasting gap too |
+| One wrong clock excused suspects for the date over the whole run, also in any rule with a window or a look-up | Only in rules that use `time` or `at`, and only from the trouble in which that clock went wrong |
+
+The second at first began 1 s before the clock went wrong, and failed one right run of 120. An outage had held the frontier 1.8 s back, and the notice of a skew starts there.
+
 **Left.**
 
-- The loss of an event that a look-up needs excuses all doubt of that rule for the rest of the run.
-- Seeds with very little memory have their changes of rules refused ([mixed seeds](../mixed-seeds.md)).
+- A late event that a look-up needs, or an unsure match, excuses doubt for the rest of the run. The oracle does not work out when such doubt times out.
+- Seeds with very little memory have their changes of rules refused ([mixed seeds](../mixed-seeds.md)). By `RuleMemory`'s limits a fifth of all seeds take none, and another fifth at most four. A node that stated more memory than it has would need a switch in the product.
 - Seed 61000300 once had a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 posts that were stamped after a jump were refused as future, and the oracle looked for their gap at the stated time. Both pass now only because their histories have changed.
-- The oracle still accepts a suspect in place of a violation from a rule that reads dates, while wall clocks are wrong (V14).
+- The oracle still accepts a suspect in place of a violation from a rule that reads dates, once wall clocks have been wrong (V14).
 
 ## A lawful mass loss in the fault check
 

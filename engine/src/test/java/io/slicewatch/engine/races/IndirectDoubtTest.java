@@ -263,6 +263,26 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @Test
+  void theLastOriginIsTheMatchIfItFollowsOneByItsTimeAndTheOthersByItsSource() {
+    assertThat(failuresAfterOrigins(2)).containsExactly("violation 2000");
+  }
+
+  @Test
+  @KnownBug("N8509")
+  void alsoIfThereAreOverThree() {
+    assertThat(failuresAfterOrigins(4)).containsExactly("violation 2000");
+  }
+
+  private List<String> failuresAfterOrigins(int fromOneSource) {
+    emit(1000, 0, "y", "a", 1);
+    for (int left = fromOneSource - 1; left >= 0; left--) {
+      emit(1400 - 100L * left, 300, "x", "a", left == 0 ? 9 : 2);
+    }
+    emit(2000, 0, "z", "asks");
+    return failures(rule("state s { on asks if m == 9 fail \"x\" }"));
+  }
+
+  @Test
   @KnownBug("N3940")
   void oneOfTwoEventsThatCouldEachOverflowTheSumHasFailed() {
     emit(1000, 0, "x", "a", 5);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.engine.memory.TileFiles;
+import io.slicewatch.testing.KnownBug;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -41,6 +42,20 @@ class TileDiskTest {
 
       assertThat(files.write(7, 1000, new byte[1000], 0, 1000)).isTrue();
       assertThat(files.write(7, 1001, new byte[1000], 0, 1000)).isFalse();
+    }
+  }
+
+  /** Release 0.4.0 opens a folder in the same way, and never deletes a tile later. */
+  @Test
+  @KnownBug("N8806")
+  void aTileThatNoCheckpointCanNeedIsGoneOnceItsFolderHasBeenOpened() throws IOException {
+    try (FileDisk disk = open()) {
+      TileFiles files = disk.viewFor(Runnable::run).tiles("shard/1/tiles", _ -> true);
+      assertThat(files.write(8, 0, new byte[2000], 0, 2000)).isTrue();
+    }
+
+    try (FileDisk disk = open()) {
+      assertThat(disk.viewFor(Runnable::run).tiles("shard/1/tiles", _ -> true).names()).isEmpty();
     }
   }
 

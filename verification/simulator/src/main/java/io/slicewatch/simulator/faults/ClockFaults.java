@@ -48,7 +48,7 @@ final class ClockFaults {
   void jump(Host host) {
     Duration error = Duration.ofSeconds(schedule.pick(List.of(-86_400, -5, 5, 86_400)));
     host.setWallError(error);
-    tenants.forEach(tenant -> tenant.noteWrongNodeClock(error.abs()));
+    noteWrongNodeClock(error.abs());
     schedule.undoWithin(
         LONGEST,
         "CLOCK_JUMP of node " + host.id() + " by " + error,
@@ -59,7 +59,7 @@ final class ClockFaults {
   void jumpMonotonic(Host host) {
     Duration ahead = Duration.ofMillis(schedule.pick(List.of(120, 800, 5_000, 30_000)));
     host.jumpMonotonicClock(ahead);
-    tenants.forEach(tenant -> tenant.noteWrongNodeClock(ahead));
+    noteWrongNodeClock(ahead);
     schedule.undoAfter(
         Duration.ZERO,
         "MONOTONIC_JUMP of node " + host.id() + " by " + ahead,
@@ -72,12 +72,12 @@ final class ClockFaults {
     Duration error = Duration.ofSeconds(schedule.pick(List.of(-60, -5, 5, 60)));
     schedule.note("every node's wall clock jumps by " + error);
     cluster.hosts().forEach(host -> host.setWallError(error));
-    tenants.forEach(tenant -> tenant.noteWrongNodeClock(error.abs()));
+    noteWrongNodeClock(error.abs());
   }
 
   /** Every source may take its time from a node, so all may find their clocks wrong. */
   void suspendNode(String what, Host node) {
-    tenants.forEach(tenant -> tenant.noteWrongNodeClock(Duration.ZERO));
+    noteWrongNodeClock(Duration.ZERO);
     suspend(
         what,
         node,
@@ -120,5 +120,9 @@ final class ClockFaults {
 
   private Host anyHost() {
     return schedule.pick(List.copyOf(cluster.world().hosts()));
+  }
+
+  private void noteWrongNodeClock(Duration error) {
+    tenants.forEach(tenant -> tenant.noteWrongNodeClock(cluster.world().trueTimeNs(), error));
   }
 }

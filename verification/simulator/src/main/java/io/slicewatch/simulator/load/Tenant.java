@@ -189,8 +189,8 @@ public final class Tenant {
   }
 
   /** Notes that a node's clock is wrong. Emitters have clocks of their own, but posts have none. */
-  public void noteWrongNodeClock(Duration error) {
-    history.noteWrongNodeClocks();
+  public void noteWrongNodeClock(long trueNs, Duration error) {
+    history.noteWrongNodeClocks(trueNs);
     clients.stream()
         .filter(PostingClient.class::isInstance)
         .forEach(poster -> poster.beginWrongClock(error).run());

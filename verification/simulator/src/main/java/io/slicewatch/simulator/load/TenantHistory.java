@@ -36,7 +36,7 @@ public final class TenantHistory {
   private final List<Emission> emissions = new ArrayList<>();
   private final List<PossibleGap> gaps = new ArrayList<>();
   private final BitSet mayBeLost = new BitSet();
-  private boolean wrongNodeClocks;
+  private long wrongNodeClocksNs = Long.MAX_VALUE;
   private long guessedAtNs;
   private long guessNs;
   private long regainedAtNs;
@@ -136,12 +136,13 @@ public final class TenantHistory {
     givenUp.set(emission.serial());
   }
 
-  public boolean hadWrongNodeClocks() {
-    return wrongNodeClocks;
+  /** The true time at which a node's clock first went wrong, or the greatest long. */
+  public long wrongNodeClocksNs() {
+    return wrongNodeClocksNs;
   }
 
-  void noteWrongNodeClocks() {
-    wrongNodeClocks = true;
+  void noteWrongNodeClocks(long trueNs) {
+    wrongNodeClocksNs = Math.min(wrongNodeClocksNs, trueNs);
   }
 
   void add(Emission emission) {

@@ -192,7 +192,7 @@ final class BindingJudge {
   void checkConclusive(
       RuleHistory history,
       long untilNs,
-      boolean mayDoubtDates,
+      long datesInDoubtNs,
       long lateNs,
       List<TrueEvent> late,
       List<Finding> stamped) {
@@ -220,7 +220,7 @@ final class BindingJudge {
     certain.sort(Comparator.comparingLong(Window::untilNs));
     demanded = certain.size();
     List<Verdict> left = new ArrayList<>(verdicts);
-    left.removeIf(verdict -> !verdict.isViolation() && !(mayDoubtDates && doubtsTheDate(verdict)));
+    left.removeIf(verdict -> !verdict.isViolation() && !(verdict.timeNs() >= datesInDoubtNs && doubtsTheDate(verdict)));
     left.sort(Comparator.comparingLong(Verdict::timeNs));
     for (Window window : certain) {
       boolean held = window.untilNs() >= touchedFromNs;

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A generous limit on the error bound that a stamp may claim, worked out from the faults that were
@@ -83,14 +84,27 @@ public final class ClockLimits {
 
   /** The limit for an event that happened at a true time. */
   long errorNs(long happenedNs) {
-    long sinceNs = happenedNs;
+    Trouble all = troubleAt(happenedNs);
+    return HEALTHY_NS
+        + carriedByFromNs.floorEntry(happenedNs).getValue()
+        + (all == null ? 0 : UNSETTLED_NS + all.errorNs + driftNs(happenedNs - all.fromNs));
+  }
+
+  /** Since when there has been trouble at a true time, or else that time. */
+  long troubledSinceNs(long trueNs) {
+    Trouble all = troubleAt(trueNs);
+    return all == null ? trueNs : all.fromNs;
+  }
+
+  /** Faults that overlap count as one, since clocks may not have settled between them. */
+  private @Nullable Trouble troubleAt(long trueNs) {
+    long sinceNs = trueNs;
     long untilNs = Long.MIN_VALUE;
     long addedNs = 0;
     for (Trouble trouble : troubles) {
-      if (trouble.fromNs > happenedNs) {
+      if (trouble.fromNs > trueNs) {
         break;
       }
-      // Faults that overlap count as one, since clocks may not have settled between them.
       if (trouble.fromNs > untilNs) {
         sinceNs = trouble.fromNs;
         addedNs = 0;
@@ -98,9 +112,7 @@ public final class ClockLimits {
       untilNs = Math.max(untilNs, trouble.untilNs);
       addedNs = Math.max(addedNs, trouble.errorNs);
     }
-    return HEALTHY_NS
-        + carriedByFromNs.floorEntry(happenedNs).getValue()
-        + (happenedNs > untilNs ? 0 : UNSETTLED_NS + addedNs + driftNs(happenedNs - sinceNs));
+    return trueNs > untilNs ? null : new Trouble(sinceNs, addedNs);
   }
 
   /** The most by which two clocks can disagree about a duration. */

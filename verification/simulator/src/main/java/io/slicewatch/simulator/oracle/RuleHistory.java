@@ -137,7 +137,6 @@ final class RuleHistory {
     return versions.stream()
         .anyMatch(version ->
             version.readsTime()
-                || version.rule.hasWindowsOrLookups()
                 || version.rule.states().stream()
                     .anyMatch(state -> state.deadline() instanceof Deadline.At));
   }

@@ -166,8 +166,7 @@ final class RuleJudge {
     Set<Map<String, String>> bindings = new LinkedHashSet<>(stamped.keySet());
     bindings.addAll(truth.keySet());
     bindings.addAll(reported.keySet());
-    boolean mayDoubtDates =
-        tenant.history().hadWrongNodeClocks() && history.computesDeadlinesOrReadsTime();
+    long datesInDoubtNs = datesInDoubtNs();
     List<UnsureMatches> unsure =
         history.versions().stream().map(version -> new UnsureMatches(version, events)).toList();
     ToLongFunction<Map<String, String>> unsureNs =
@@ -207,13 +206,21 @@ final class RuleJudge {
       judge.checkConclusive(
           history,
           untilNs,
-          mayDoubtDates,
+          datesInDoubtNs,
           Math.min(firstChangeNs(late), unsureNs.applyAsLong(binding)),
           late,
           stamped.getOrDefault(binding, List.of()));
       tally = tally.plus(judge.tally());
     }
     return tally;
+  }
+
+  /** From when, in the cluster's time, this rule may suspect because wall clocks disagree. */
+  private long datesInDoubtNs() {
+    long wrongNs = trace.firstSkewNs();
+    return wrongNs != Long.MAX_VALUE && history.computesDeadlinesOrReadsTime()
+        ? scale.toClusterTime(wrongNs - COVER_NS)
+        : Long.MAX_VALUE;
   }
 
   /**
@@ -295,9 +302,12 @@ final class RuleJudge {
     return tenant.history().hasWaited(event.emission());
   }
 
-  /** The whole second of a late event counts as its gap. */
+  /**
+   * The whole second of a late event counts as its gap. A drop has its place and its keys, so it
+   * excuses only the {@link UnsureMatches}.
+   */
   private long firstLossOfLookupsNs() {
-    return events.stream()
+    return inLateGaps(events, gapReports)
         .filter(event ->
             !event.isAccepted() || tenant.history().mayBeLost(event.emission()) || hasWaited(event))
         .filter(event ->
@@ -410,21 +420,26 @@ final class RuleJudge {
    * An event that might rightly have been refused can be accepted, and late for part of its bound.
    */
   private List<TrueEvent> partlyLate(Slice slice, List<Verdict> reports) {
+    return inLateGaps(slice.events(), reports)
+        .filter(event -> tenant.history().mayBeLost(event.emission()) || hasWaited(event))
+        .toList();
+  }
+
+  /** Those of some events that may lie in a {@code late} gap of their source. */
+  private Stream<TrueEvent> inLateGaps(List<TrueEvent> some, List<Verdict> reports) {
     List<Verdict.Gap> late =
         reports.stream()
             .flatMap(verdict -> verdict.gaps().stream())
             .filter(gap -> gap.cause().equals("late"))
             .distinct()
             .toList();
-    return slice.events().stream()
+    return some.stream()
         .filter(event ->
             late.stream()
                 .anyMatch(gap ->
                     gap.source().equals(event.emission().client())
                         && gap.fromNs() <= inClusterTime(event, event.latestNs())
-                        && inClusterTime(event, event.earliestNs()) <= gap.untilNs()))
-        .filter(event -> tenant.history().mayBeLost(event.emission()) || hasWaited(event))
-        .toList();
+                        && inClusterTime(event, event.earliestNs()) <= gap.untilNs()));
   }
 
   /** Converts one end of an event's bounds by the event's own time, so that it keeps its width. */

@@ -118,6 +118,15 @@ final class TrueTrace {
     return ignored.get(event.emission().serial());
   }
 
+  /**
+   * The true time from which a skew of the wall clocks may be reported, or the greatest long. Its
+   * notice starts at the frontier, which an earlier fault may have held.
+   */
+  long firstSkewNs() {
+    long wrongNs = history.wrongNodeClocksNs();
+    return wrongNs == Long.MAX_VALUE ? wrongNs : limits.troubledSinceNs(wrongNs);
+  }
+
   /** Whether the witness has a violation for it. */
   boolean wasSeen(TrueEvent event) {
     return witnessedSerials.get(event.emission().serial());
