@@ -156,7 +156,7 @@ final class Brokers implements AutoCloseable {
     settings.put("metadata.max.age.ms", "5000");
     admin = Admin.create(settings);
     describer = Admin.create(settings);
-    audit = new OffsetAudit(new Consumers(client).config());
+    audit = new OffsetAudit(() -> new Consumers(client).config());
   }
 
   CompletableFuture<Topic> describe(String topic) {

@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.kafka;
 
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -43,13 +44,14 @@ final class OffsetAudit implements AutoCloseable {
   /** For a broker that gives its topics no IDs. */
   private static final short LAST_VERSION_WITH_NAMES = 12;
 
-  private final ConsumerConfig config;
+  /** It is asked only when records are read, since a producer's settings may not fit it. */
+  private final Supplier<ConsumerConfig> configs;
 
   /** One for each broker, so that a frozen one holds up no other's partitions. */
   private final Map<Integer, Link> links = new ConcurrentHashMap<>();
 
-  OffsetAudit(ConsumerConfig config) {
-    this.config = config;
+  OffsetAudit(Supplier<ConsumerConfig> configs) {
+    this.configs = configs;
   }
 
   /**
@@ -84,6 +86,7 @@ final class OffsetAudit implements AutoCloseable {
   }
 
   private final class Link {
+    private final ConsumerConfig config = configs.get();
     private final Metrics metrics = new Metrics();
     private final KafkaClient client =
         ClientUtils.createNetworkClient(

@@ -38,6 +38,12 @@ final class PartitionIds {
   private static final Pattern NOTE =
       Pattern.compile(" ids (\\d{1,18}) ([1-8]?\\d{1,18}) (-?[1-8]?\\d{1,18})$");
 
+  private static final Pattern REACH =
+      Pattern.compile(" reach (\\d{1,18}) ([1-8]?\\d{1,18}) (-?[1-8]?\\d{1,18}) ids ");
+
+  /** No record before an offset is later than a moment. That holds when Kafka has dropped them. */
+  private record Reach(long until, Moment latest) {}
+
   /** A note that is further behind than this many windows is not worth reading on from. */
   private static final int MOST_WINDOWS_RECALLED = 10;
 
@@ -59,11 +65,26 @@ final class PartitionIds {
   /** Whether records are missing before the next one that is recalled. */
   private boolean hasMissed;
 
+  /** Where the last records end that Kafka has dropped, and that no note covers. */
+  private long missedUntil = -1;
+
   /** Whether no note says how late the records before the recalled ones were. */
   private boolean lacksNote;
 
   /** Whether a record with no key may repeat one that Kafka put in another partition. */
   private boolean mayScatter;
+
+  /** It covers no record that the cluster has not had, since such a one would be doubted by it. */
+  private @Nullable Reach reach;
+
+  /** What takes its place once the cluster has had those records. */
+  private @Nullable Reach nextReach;
+
+  private long searchedUntil;
+
+  // A note covers the records before the first of these offsets, and the recall ends at the second.
+  private long notedUntil;
+  private long recalledUntil;
 
   private String note = "";
 
@@ -127,6 +148,7 @@ final class PartitionIds {
     Moment moment = isAhead ? Moment.NONE : new Moment(timeNs, change == null ? 0 : change.rank());
     Repeats.Seen seen = repeats.add(id, record.offset(), moment);
     latest = moment.isAfter(latest) ? moment : latest;
+    searchedUntil = record.offset() + 1;
     if (hasMissed && !isAhead) {
       repeats.forgetUntil(latest);
       hasMissed = false;
@@ -194,10 +216,16 @@ final class PartitionIds {
   /** Takes a predecessor's note, and gives the offset from which records are to be recalled. */
   long beginRecall(String inherited, long position) {
     long from = Math.max(0, position - format.idWindow());
+    recalledUntil = position;
+    Matcher reached = REACH.matcher(inherited);
+    if (reached.find() && Long.parseLong(reached.group(1)) <= position) {
+      reach = new Reach(Long.parseLong(reached.group(1)), momentIn(reached));
+    }
     Matcher noted = NOTE.matcher(inherited);
     if (noted.find() && Long.parseLong(noted.group(1)) <= position) {
       long first = Long.parseLong(noted.group(1));
-      latest = new Moment(Long.parseLong(noted.group(2)), Long.parseLong(noted.group(3)));
+      notedUntil = first;
+      latest = momentIn(noted);
       repeats.forgetUntil(latest);
       if (position - first <= (long) MOST_WINDOWS_RECALLED * format.idWindow()) {
         return Math.min(from, first);
@@ -208,9 +236,38 @@ final class PartitionIds {
     return from;
   }
 
-  /** Records that cannot be recalled are taken to be no later than all up to the next that can. */
-  void missRecords() {
-    hasMissed = true;
+  private static Moment momentIn(Matcher note) {
+    return new Moment(Long.parseLong(note.group(2)), Long.parseLong(note.group(3)));
+  }
+
+  private static String textOf(long offset, Moment moment) {
+    return offset + " " + Math.max(0, moment.timeNs()) + " " + moment.rank();
+  }
+
+  /** Records that are missing up to an offset have the same bound as those up to this one. */
+  long endOfStretch(long offset) {
+    return reach != null && offset <= reach.until ? reach.until : recalledUntil;
+  }
+
+  /**
+   * Notes that records before an offset cannot be recalled. Without a note, as at a first start,
+   * they are taken to be no later than all up to the next that can, if there is one.
+   */
+  void missRecords(long until) {
+    if (until <= notedUntil) {
+      return;
+    } else if (reach != null && until <= reach.until) {
+      repeats.forgetUntil(reach.latest);
+    } else if (reach != null) {
+      forgetAll();
+    } else {
+      hasMissed = true;
+      missedUntil = until;
+    }
+  }
+
+  private void forgetAll() {
+    repeats.forgetUntil(new Moment(clock.getAsLong(), 0));
   }
 
   /**
@@ -221,12 +278,16 @@ final class PartitionIds {
     if (hasMissed) {
       repeats.forgetUntil(latest);
     }
-    hasMissed = false;
     if (lacksNote && repeats.forgotten().timeNs() > Protocol.MAX_AHEAD_NS) {
       PartitionIds before = new PartitionIds(format, layout, delayNs, clock);
       earlier.searchSince(repeats.forgotten().timeNs() - Protocol.MAX_AHEAD_NS, before);
       repeats.forgetUntil(before.latest);
     }
+    if (missedUntil >= searchedUntil) {
+      forgetAll();
+    }
+    hasMissed = false;
+    reach = reachUntil(recalledUntil);
   }
 
   /**
@@ -234,10 +295,23 @@ final class PartitionIds {
    */
   String noteForSuccessor(long position) {
     long first = repeats.firstOffset().orElse(position);
+    if (searchedUntil <= position) {
+      reach = reachUntil(position);
+      nextReach = null;
+    } else if (nextReach == null || nextReach.until <= position) {
+      reach = nextReach != null ? nextReach : reach;
+      nextReach = reachUntil(searchedUntil);
+    }
     if (format.dropsRepeats() && first <= position) {
-      Moment forgotten = repeats.forgotten();
-      note = " ids " + first + " " + Math.max(0, forgotten.timeNs()) + " " + forgotten.rank();
+      note =
+          (reach == null ? "" : " reach " + textOf(reach.until, reach.latest))
+              + " ids "
+              + textOf(first, repeats.forgotten());
     }
     return note;
+  }
+
+  private Reach reachUntil(long offset) {
+    return new Reach(offset, latest.isAfter(repeats.forgotten()) ? latest : repeats.forgotten());
   }
 }

@@ -23,7 +23,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -331,12 +330,12 @@ final class StartOffsets {
       Relay relay,
       RelayBatch.Header catchingUp) {
     long from = ids.beginRecall(brokers.noteOf(groupId(), id), position);
-    if (brokers.start(id) > from) {
-      ids.missRecords();
+    long start = Math.clamp(brokers.start(id), from, position);
+    if (start > from) {
+      ids.missRecords(start);
     }
-    AtomicLong next = new AtomicLong(from);
-    AtomicLong wholeUntil = new AtomicLong(from);
-    AtomicLong damagedUntil = new AtomicLong(from);
+    RecalledHoles holes =
+        new RecalledHoles(ids, start, (hole, until) -> brokers.hasAll(topic, id, hole, until).join());
     Runnable moved = () -> relay.send(new RelayBatch(catchingUp, List.of()), _ -> "");
     try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
       RecentIds.recall(
@@ -345,23 +344,15 @@ final class StartOffsets {
           from,
           position,
           record -> {
-            long hole = next.getAndSet(record.offset() + 1);
-            if (hole < record.offset() && record.offset() > wholeUntil.get()) {
-              // One question covers all that the consumer has fetched.
-              long fetched = consumer.position(id);
-              if (hole >= damagedUntil.get() && brokers.hasAll(topic, id, hole, fetched).join()) {
-                wholeUntil.set(fetched);
-              } else {
-                damagedUntil.set(fetched);
-                ids.missRecords();
-              }
-            }
+            holes.passTo(record.offset(), consumer.position(id));
             if (record.value() != null) {
               reader.readOrWait(record, ids);
             }
           },
           relay::isStopped,
           moved);
+      long end = Math.min(position, consumer.position(id));
+      holes.passTo(end, end);
       ids.endRecall((writtenNs, with) ->
           RecentIds.recall(
               consumer,

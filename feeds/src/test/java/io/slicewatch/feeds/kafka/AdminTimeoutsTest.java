@@ -11,13 +11,22 @@ import org.junit.jupiter.api.Test;
 class AdminTimeoutsTest {
   @Test
   void aClientFileMayHaveKafkasOwnDefaultTimeout() throws IOException {
+    takes("request.timeout.ms", "30000");
+  }
+
+  /** A command that only writes may share its file with consumers. */
+  @Test
+  void andSettingsThatOnlyAReaderMustRefuse() throws IOException {
+    takes("auto.offset.reset", "earliest");
+  }
+
+  private static void takes(String name, String value) throws IOException {
     try (ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
       Map<String, String> client =
           Map.of(
               "bootstrap.servers",
               "127.0.0.1:" + silent.getLocalPort(),
-              "request.timeout.ms",
-              "30000");
+name, value);
 
       assertThatCode(() -> new Brokers(client).close()).doesNotThrowAnyException();
     }

@@ -83,7 +83,7 @@ class OffsetAuditTest {
       Thread.startVirtualThread(() -> serve(broker, answer));
       Node leader = new Node(0, broker.getInetAddress().getHostAddress(), broker.getLocalPort());
       var settings = Map.of("bootstrap.servers", leader.host() + ":" + leader.port());
-      try (OffsetAudit audit = new OffsetAudit(new Consumers(settings).config())) {
+      try (OffsetAudit audit = new OffsetAudit(new Consumers(settings)::config)) {
         return audit.hasAll(leader, Uuid.ONE_UUID, new TopicPartition("pay", 0), 5, 6);
       }
     }

@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.kafka;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.BEYOND_WINDOW;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.NONE;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.REPEAT;
@@ -136,11 +138,77 @@ class PartitionIdsTest {
     write(0, 4, this::event);
     ids = newIds();
     assertThat(ids.beginRecall("", 4)).isZero();
-    ids.missRecords();
+    ids.missRecords(3);
     reader.readOrWait(written.getLast(), ids);
     ids.endRecall((_, _) -> {});
 
     assertThat(write(2, 5, this::event)).containsExactly(BEYOND_WINDOW, REPEAT, NONE);
+  }
+
+  /** Compaction drops a record once its repeat is written, and retention drops all. */
+  @ParameterizedTest
+  @CsvSource({"0, 4", "1, 4", "1, 2", "1, -1", "0, -1"})
+  void soDoTheLastOnes(int kept, int notedAt) {
+    String note = "";
+    for (int n = 0; n < 4; n++) {
+      write(n, n + 1, this::event);
+      note = n + 1 == notedAt ? ids.noteForSuccessor(notedAt) : note;
+    }
+    takeOverWithout(note, kept, 4);
+
+    assertThat(write(1, 4, this::event)).containsOnly(BEYOND_WINDOW);
+    assertThat(write(60_001, 60_003, this::event)).containsOnly(NONE);
+    assertThat(write(4, 5, this::event)).containsOnly(notedAt == 4 ? NONE : BEYOND_WINDOW);
+  }
+
+  @Test
+  void andThoseThatTheStartOfTheirReplayFollows() {
+    write(0, 4, this::event);
+    write(0, 1, this::event);
+    takeOverWithout(ids.noteForSuccessor(5), 0, 4);
+
+    assertThat(write(1, 5, this::event))
+        .containsExactly(BEYOND_WINDOW, BEYOND_WINDOW, BEYOND_WINDOW, NONE);
+  }
+
+  @Test
+  void butNotRecordsThatWereReadAheadOfTheCluster() {
+    write(0, 3, this::event);
+    var _ = ids.noteForSuccessor(1);
+    write(3, 5, this::event);
+    String note = ids.noteForSuccessor(3);
+    written.subList(3, 5).clear();
+    takeOverWithout(note, 1, 2);
+
+    assertThat(write(3, 5, this::event)).containsOnly(NONE);
+  }
+
+  @Test
+  void norDoesATransactionsMarkerAfterTheNotePassForALoss() {
+    write(0, 2, this::event);
+    String note = ids.noteForSuccessor(2);
+    write(2, 3, this::event);
+    read("{}");
+    takeOverWithout(note, 0, 1);
+
+    assertThat(write(3, 5, this::event)).containsOnly(NONE);
+  }
+
+  /** Kafka has dropped some offsets. An empty object stands for a transaction's marker. */
+  private void takeOverWithout(String note, long dropped, long droppedUntil) {
+    long end = written.size();
+    ids = newIds();
+    RecalledHoles holes =
+        new RecalledHoles(
+            ids, ids.beginRecall(note, end), (from, until) -> from >= droppedUntil || until <= dropped);
+    for (ConsumerRecord<byte[], byte[]> record : written) {
+      if ((record.offset() < dropped || record.offset() >= droppedUntil) && record.value().length > 2) {
+        holes.passTo(record.offset(), end);
+        reader.readOrWait(record, ids);
+      }
+    }
+    holes.passTo(end, end);
+    ids.endRecall((_, _) -> {});
   }
 
   private void takeOver(String note) {

@@ -222,7 +222,7 @@ class PartitionTest implements Nodes {
         OffsetAudit audit =
             new OffsetAudit(
                 new Consumers(Map.of("bootstrap.servers", "127.0.0.1:" + silent.getLocalPort()))
-                    .config())) {
+                    ::config)) {
       Node leader = new Node(0, silent.getInetAddress().getHostAddress(), silent.getLocalPort());
 
       // A look that fails is not given to the partition.
