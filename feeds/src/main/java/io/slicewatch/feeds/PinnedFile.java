@@ -1,5 +1,15 @@
 package io.slicewatch.feeds;
 
+import static io.slicewatch.feeds.Libc.CLOSE;
+import static io.slicewatch.feeds.Libc.EAGAIN;
+import static io.slicewatch.feeds.Libc.O_CLOEXEC;
+import static io.slicewatch.feeds.Libc.O_NONBLOCK;
+import static io.slicewatch.feeds.Libc.STATE;
+import static io.slicewatch.feeds.Libc.WITH_ERRNO;
+import static io.slicewatch.feeds.Libc.call;
+import static io.slicewatch.feeds.Libc.callForLong;
+import static io.slicewatch.feeds.Libc.errnoIn;
+import static io.slicewatch.feeds.Libc.function;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -11,7 +21,6 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
@@ -34,13 +43,10 @@ public final class PinnedFile implements Closeable {
   }
 
   private static final int O_PATH = 010000000;
-  private static final int O_CLOEXEC = 02000000;
-  private static final int O_NONBLOCK = 04000;
   private static final int O_NOFOLLOW =
       System.getProperty("os.arch").matches("(aarch64|arm|ppc).*") ? 0100000 : 0400000;
   private static final int ENOENT = 2;
   private static final int ENXIO = 6;
-  private static final int EAGAIN = 11;
   private static final int SEEK_DATA = 3;
   private static final int SEEK_HOLE = 4;
   private static final int F_SETSIG = 10;
@@ -49,22 +55,18 @@ public final class PinnedFile implements Closeable {
   private static final int SIGURG = 23;
   private static final int PATH_MAX = 4096;
 
-  private static final MemoryLayout STATE = Linker.Option.captureStateLayout();
-  private static final long ERRNO_AT =
-      STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
-
   private static final MethodHandle OPEN =
       function(
           "open",
           FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT),
           Linker.Option.firstVariadicArg(2),
-          Linker.Option.captureCallState("errno"));
+          WITH_ERRNO);
   private static final MethodHandle FCNTL =
       function(
           "fcntl",
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
           Linker.Option.firstVariadicArg(2),
-          Linker.Option.captureCallState("errno"));
+          WITH_ERRNO);
   private static final MethodHandle READ_LINK_AT =
       function(
           "readlinkat", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, ADDRESS, JAVA_LONG));
@@ -72,9 +74,7 @@ public final class PinnedFile implements Closeable {
       function(
           "lseek",
           FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT),
-          Linker.Option.captureCallState("errno"));
-  private static final MethodHandle CLOSE =
-      function("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+          WITH_ERRNO);
 
   private final int descriptor;
 
@@ -98,7 +98,7 @@ public final class PinnedFile implements Closeable {
       MemorySegment name = arena.allocateFrom(JAVA_BYTE, Arrays.copyOf(bytes, bytes.length + 1));
       int opened = call(OPEN, state, name, flags | O_CLOEXEC);
       if (opened < 0) {
-        int errno = state.get(JAVA_INT, ERRNO_AT);
+        int errno = errnoIn(state);
         throw errno == ENOENT
             ? new NoSuchFileException(file.toString())
             : new IOException("cannot reach " + file + ": errno " + errno);
@@ -142,7 +142,7 @@ public final class PinnedFile implements Closeable {
           && call(FCNTL, state, opened, F_SETLEASE, F_RDLCK) == 0) {
         return Writers.NONE;
       }
-      return state.get(JAVA_INT, ERRNO_AT) == EAGAIN ? Writers.SOME : Writers.UNKNOWN;
+      return errnoIn(state) == EAGAIN ? Writers.SOME : Writers.UNKNOWN;
     } finally {
       call(CLOSE, opened);
     }
@@ -159,7 +159,7 @@ public final class PinnedFile implements Closeable {
       for (long end = 0; ; ) {
         long data = callForLong(SEEK, state, opened, end, SEEK_DATA);
         if (data < 0) {
-          return state.get(JAVA_INT, ERRNO_AT) == ENXIO ? end : Long.MAX_VALUE;
+          return errnoIn(state) == ENXIO ? end : Long.MAX_VALUE;
         }
         end = callForLong(SEEK, state, opened, data, SEEK_HOLE);
         if (end <= data) {
@@ -174,24 +174,5 @@ public final class PinnedFile implements Closeable {
   @Override
   public void close() throws IOException {
     call(CLOSE, descriptor);
-  }
-
-  @SuppressWarnings("restricted") // Java gives no file's descriptor.
-  private static MethodHandle function(
-      String name, FunctionDescriptor types, Linker.Option... options) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), types, options);
-  }
-
-  private static int call(MethodHandle function, Object... arguments) throws IOException {
-    return (int) callForLong(function, arguments);
-  }
-
-  private static long callForLong(MethodHandle function, Object... arguments) throws IOException {
-    try {
-      return ((Number) function.invokeWithArguments(arguments)).longValue();
-    } catch (Throwable failure) {
-      throw new IOException(failure);
-    }
   }
 }

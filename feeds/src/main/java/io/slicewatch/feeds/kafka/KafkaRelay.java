@@ -263,12 +263,14 @@ public final class KafkaRelay {
     if (look != null && look.isAnswered()) {
       entry.look = null;
       try {
-        if (!look.topic.join().id().equals(partition.topic().id())) {
+        Brokers.Topic topic = look.topic.join();
+        if (starts.mustOpenAgain(partition, topic)) {
           open(id);
           return;
         }
-        Brokers.Copies copies = look.topic.join().copiesOf(id);
+        Brokers.Copies copies = topic.copiesOf(id);
         if (!look.hasAllRecords.join()) {
+          trouble.warn("records of " + id + " were compacted away unread, and are a gap");
           partition.lose();
         }
         if (look.policy != null) {

@@ -232,7 +232,8 @@ final class Partition {
     } else if (content.repetition() == RecordReader.Repetition.BEYOND_WINDOW) {
       unreadable.warn(
           nameOf(record)
-              + " is a gap, since it may repeat one whose ID has been forgotten. Raise --id-window");
+              + " is a gap, since it may repeat one whose ID is not known. Unless Kafka has"
+ + " dropped records or added partitions, raise --id-window");
     } else if (content.repetition() == RecordReader.Repetition.ELSEWHERE) {
       unreadable.warn(
           nameOf(record)

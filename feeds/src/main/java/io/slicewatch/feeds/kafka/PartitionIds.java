@@ -41,6 +41,9 @@ final class PartitionIds {
   private static final Pattern REACH =
       Pattern.compile(" reach (\\d{1,18}) ([1-8]?\\d{1,18}) (-?[1-8]?\\d{1,18}) ids ");
 
+  /** How many partitions the topic had, and when it was last found to have gained some. */
+  private static final Pattern GROWN = Pattern.compile(" of (\\d{1,9}) ([1-8]?\\d{1,18}) ");
+
   /** No record before an offset is later than a moment. That holds when Kafka has dropped them. */
   private record Reach(long until, Moment latest) {}
 
@@ -86,6 +89,8 @@ final class PartitionIds {
   private long notedUntil;
   private long recalledUntil;
 
+  private int partitions;
+  private long grownNs;
   private String note = "";
 
   /** Takes the stated delay, which also bounds how long after a record its repeat is written. */
@@ -100,6 +105,27 @@ final class PartitionIds {
 
   void setPartitions(int ofTopic) {
     mayScatter = ofTopic > 1 && !layout.assumed().contains(Assumption.SAME_PARTITION);
+  }
+
+  /**
+   * A key moves when its topic gains partitions, so what was written until then may be repeated in
+   * any of them. Call this after the recall.
+   *
+   * @param inherited the note: this partition's, or if it has none that of the topic's first
+   * @param foundNs when this command has seen the topic grow, or 0
+   */
+  void allowForGrowth(String inherited, int ofTopic, long foundNs) {
+    Matcher noted = GROWN.matcher(inherited);
+    partitions = ofTopic;
+    grownNs = foundNs;
+    if (noted.find()) {
+      int before = Integer.parseInt(noted.group(1));
+      partitions = Math.max(before, ofTopic);
+      grownNs = Math.max(foundNs, before < ofTopic ? clock.getAsLong() : Long.parseLong(noted.group(2)));
+    }
+    if (grownNs > 0 && !layout.assumed().contains(Assumption.SAME_PARTITION)) {
+      repeats.forgetUntil(new Moment(grownNs, 0));
+    }
   }
 
   /**
@@ -304,7 +330,7 @@ final class PartitionIds {
     }
     if (format.dropsRepeats() && first <= position) {
       note =
-          (reach == null ? "" : " reach " + textOf(reach.until, reach.latest))
+          " of " + partitions + " " + grownNs + (reach == null ? "" : " reach " + textOf(reach.until, reach.latest))
               + " ids "
               + textOf(first, repeats.forgotten());
     }

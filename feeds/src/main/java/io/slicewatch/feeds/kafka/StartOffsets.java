@@ -67,6 +67,9 @@ final class StartOffsets {
   /** By topic, the time that it started at. */
   private final Map<String, Long> startedNs = new ConcurrentHashMap<>();
 
+  /** By topic, when this command last found that it had gained partitions. */
+  private final Map<Uuid, Long> grownNs = new ConcurrentHashMap<>();
+
   private final Nodes nodes;
   private final Brokers brokers;
   private final ClusterTimes times;
@@ -199,6 +202,9 @@ final class StartOffsets {
     Brokers.Topic before = registered.get(topic.name());
     List<TopicPartition> added = new ArrayList<>(unknown);
     if (before != null && before.id().equals(topic.id())) {
+      if (before.partitions() < topic.partitions()) {
+        grownNs.put(topic.id(), nowNs());
+      }
       added.addAll(
           topic
               .all()
@@ -262,6 +268,12 @@ final class StartOffsets {
         == start;
   }
 
+  /** If a topic has grown, what has been read since the last look may repeat other partitions. */
+  boolean mustOpenAgain(Partition partition, Brokers.Topic now) {
+    return !now.id().equals(partition.topic().id())
+        || (settings.format().dropsRepeats() && now.partitions() > partition.topic().partitions());
+  }
+
   /** Starts at the cluster's position. */
   Partition open(TopicPartition id, Relay relay) {
     Brokers.Topic topic = brokers.describe(id.topic()).join();
@@ -277,7 +289,9 @@ final class StartOffsets {
     brokers.connectTo(topic.copiesOf(id));
     Brokers.Policy policy = brokers.policy(id.topic());
     PartitionIds ids = reader.newIds(log.delayNs(), this::nowNs);
-    if (settings.format().dropsRepeats() && kept.position() > 0) {
+    boolean dropsRepeats = settings.format().dropsRepeats();
+    String note = dropsRepeats ? brokers.noteOf(groupId(), id) : "";
+    if (dropsRepeats && kept.position() > 0) {
       RelayBatch.Header catchingUp =
           new RelayBatch.Header(
               log,
@@ -291,7 +305,13 @@ final class StartOffsets {
               kept.bookmark(),
               RelayBatch.ANY_TIME,
               null);
-      recall(id, kept.position(), ids, topic, relay, catchingUp);
+      recall(id, note, ids, topic, relay, catchingUp);
+    }
+    if (dropsRepeats) {
+      ids.allowForGrowth(
+          note.isEmpty() ? brokers.noteOf(groupId(), new TopicPartition(id.topic(), 0)) : note,
+          topic.partitions(),
+          grownNs.getOrDefault(topic.id(), 0L));
     }
     Partition partition =
         new Partition(
@@ -324,12 +344,13 @@ final class StartOffsets {
    */
   private void recall(
       TopicPartition id,
-      long position,
+      String note,
       PartitionIds ids,
       Brokers.Topic topic,
       Relay relay,
       RelayBatch.Header catchingUp) {
-    long from = ids.beginRecall(brokers.noteOf(groupId(), id), position);
+    long position = catchingUp.from();
+    long from = ids.beginRecall(note, position);
     long start = Math.clamp(brokers.start(id), from, position);
     if (start > from) {
       ids.missRecords(start);

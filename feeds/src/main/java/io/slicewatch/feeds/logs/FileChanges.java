@@ -72,15 +72,18 @@ final class FileChanges {
       if (file.is(Trait.UNSURVEYED) && file.times == null) {
         file.times = new Times(Long.MIN_VALUE, nowNs);
       }
-      if (attach(file) && follow(file, requireNonNull(file.watched), inUse, nowNanos)) {
+      if (watched.released.has(file.id)) {
+        followReleased(file, nowNs);
+      } else if (attach(file) && follow(file, requireNonNull(file.watched), inUse, nowNanos)) {
         ended.add(file);
       }
     }
     sources.addAll(adopt(inUse, listedNs, promisedNs));
     archives.account(watched.archives(), sources, watched::lose);
     for (LogFile file : ended) {
-      watched.forget(requireNonNull(file.watched));
-      retire(file);
+      if (watched.release(requireNonNull(file.watched))) {
+        followReleased(file, nowNs);
+      }
     }
     long open = watched.all().stream().filter(WatchedFile::isHeld).count();
     List<LogFile> oldest =
@@ -93,6 +96,18 @@ final class FileChanges {
 
   @Nullable Forgotten forgotten() {
     return forgotten;
+  }
+
+  /** Its mark stays while a process has it open, so that a successor knows of that process. */
+  private void followReleased(LogFile file, long nowNs) {
+    if (watched.released.isOpen(file.id)) {
+      file.watched = null;
+      file.completeNs = nowNs;
+      file.set(Trait.FINISHED, false);
+      file.set(Trait.ORPHANED, true);
+    } else {
+      retire(file);
+    }
   }
 
   private void findUnmarked() {

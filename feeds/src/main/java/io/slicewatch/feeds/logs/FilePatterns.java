@@ -59,13 +59,13 @@ final class FilePatterns {
    *
    * @param files by their inodes
    * @param archives the compressed files, which are not read
-   * @param folders those that were searched for a pattern's name, or for a glob
+   * @param folders those that were searched for a pattern's name, or for a glob, each with the names that a log may have there
    * @param blocked the folders and links that could not be read, with the reasons
    */
   record Listing(
       Map<String, FoundFile> files,
       List<FoundFile> archives,
-      Set<Path> folders,
+      Map<Path, Predicate<String>> folders,
       Map<Path, IOException> blocked) {}
 
   private final List<List<Step>> patterns = new ArrayList<>();
@@ -91,7 +91,7 @@ final class FilePatterns {
 
   Listing list() {
     Listing listing =
-        new Listing(new LinkedHashMap<>(), new ArrayList<>(), new HashSet<>(), new HashMap<>());
+        new Listing(new LinkedHashMap<>(), new ArrayList<>(), new HashMap<>(), new HashMap<>());
     Map<Resolved, Set<String>> targets = new LinkedHashMap<>();
     patterns.forEach(steps -> walk(Resolved.ROOT, steps, targets, listing));
     // A link's target is rotated where it lies, and may be missing for a moment.
@@ -113,7 +113,7 @@ final class FilePatterns {
     boolean isLast = steps.size() == 1;
     boolean isSearched = step.isGlob || isLast;
     if (isSearched) {
-      listing.folders.add(folder.path());
+      listing.folders.merge(folder.path(), name -> isLast && isLog(name, step::matches), Predicate::or);
     }
     try {
       for (Path entry :
@@ -155,17 +155,17 @@ final class FilePatterns {
       throws IOException {
     String name = entry.getFileName().toString();
     String plain = LogNames.unpacked(name);
-    boolean isMatched = names.test(plain);
-    FoundFile file =
-        isMatched || names.test(LogNames.familyOf(name))
-            ? FoundFile.at(entry, isMatched, linkOwners)
-            : null;
+    FoundFile file = isLog(name, names) ? FoundFile.at(entry, names.test(plain), linkOwners) : null;
     if (file != null && plain.equals(name)) {
       listing.files.merge(file.id().inode(), file, BinaryOperator.minBy(BEST_WAY_FIRST));
     } else if (file != null) {
       listing.archives.add(file);
     }
     return file != null;
+  }
+
+  private static boolean isLog(String name, Predicate<String> names) {
+    return names.test(LogNames.unpacked(name)) || names.test(LogNames.familyOf(name));
   }
 
   /** In order of name. It is empty if there is no such folder. */

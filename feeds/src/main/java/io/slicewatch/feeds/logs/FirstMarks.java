@@ -21,7 +21,7 @@ final class FirstMarks {
 
   private FirstMarks() {}
 
-  static List<TailState.Saved> read(JsonNode all) {
+  static List<TailState.Saved> read(JsonNode all, long savedNs) {
     List<TailState.Saved> saved = new ArrayList<>();
     for (JsonNode each : all) {
       JsonNode marks = each.path("marks");
@@ -30,8 +30,8 @@ final class FirstMarks {
               each.path("position").asLong(),
               each.path("number").asLong(),
               new TailMarks(
-                  marksOf(marks.path("files")),
-                  marksOf(marks.path("former")),
+                  marksOf(marks.path("files"), savedNs),
+                  marksOf(marks.path("former"), 0),
                   null,
                   null,
                   Map.of()),
@@ -40,11 +40,12 @@ final class FirstMarks {
     return saved;
   }
 
-  private static List<FileMark> marksOf(JsonNode marks) {
-    return marks.valueStream().map(FirstMarks::markOf).toList();
+  private static List<FileMark> marksOf(JsonNode marks, long savedNs) {
+    return marks.valueStream().map(mark -> markOf(mark, savedNs)).toList();
   }
 
-  private static FileMark markOf(JsonNode mark) {
+  /** They lack a file's time. One that was empty when they were saved had changed no later. */
+  private static FileMark markOf(JsonNode mark, long savedNs) {
     String place = PathText.of(Path.of(mark.path("path").asString().replace('\uFFFD', '?')));
     long offset = mark.path("offset").asLong();
     int tailBytes = (int) Math.min(offset, TAIL_BYTES);
@@ -60,7 +61,7 @@ final class FirstMarks {
         Set.of(LogNames.familyOf(place)),
         mark.path("source").asString(),
         offset,
-        0,
+        offset == 0 ? savedNs : 0,
         head,
         null,
         head,

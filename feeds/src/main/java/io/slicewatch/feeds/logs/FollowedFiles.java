@@ -191,6 +191,8 @@ final class FollowedFiles {
     if (file.is(Trait.UNSURVEYED)) {
       prove(now, file.proof());
       survey.complete(file, now);
+      // Such a mark may have only a bound of the file's time.
+      file.modifiedNs = Math.min(file.modifiedNs, now.modifiedNs);
     }
     int most = (int) Math.min(leftBytes, CHUNK_BYTES);
     long unread = Math.max(0, now.writtenBytes() - file.offset);

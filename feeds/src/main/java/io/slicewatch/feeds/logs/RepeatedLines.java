@@ -111,9 +111,8 @@ final class RepeatedLines {
       byte[] event = watched.bytesAt(file.first.from(), file.first.length());
       long timeNs = read.placedEvents().getFirst().timeNs();
       boolean isOld = timeNs <= promisedNs;
-      long sinceNs = timeNs - disorderNs;
       for (LogFile other : files) {
-        if (!other.equals(file) && mayHaveHad(other, file, event, isOld, sinceNs)) {
+        if (!other.equals(file) && mayHaveHad(other, file, event, isOld, timeNs)) {
           file.families.addAll(other.families);
           other.families.addAll(file.families);
           doubt(file, Trait.DERIVED);
@@ -127,7 +126,7 @@ final class RepeatedLines {
    * have been rewritten and then copied, or have given its last lines to another.
    */
   private boolean mayHaveHad(
-      LogFile other, LogFile fresh, byte[] event, boolean isOld, long sinceNs) {
+      LogFile other, LogFile fresh, byte[] event, boolean isOld, long timeNs) {
     WatchedFile watched = other.watched;
     if (watched == null || !watched.isHeld()) {
       return false;
@@ -140,10 +139,12 @@ final class RepeatedLines {
       }
       if (looksCopiedFrom(fresh, other)) {
         // If it is no copy, its lines are new ones.
-        return isOld || mayHaveSince(watched, sinceNs, event) || !watched.has(other.proof());
+        return (isOld && (other.times == null || !other.times.has(timeNs)))
+            || mayHave(watched, event, timeNs, isOld)
+            || !watched.has(other.proof());
       }
       return looksCopiedFrom(other, fresh)
-          ? mayHaveSince(watched, sinceNs, event)
+          ? mayHave(watched, event, timeNs, false)
           : hasJustBefore(watched, watched.writtenBytes(), event);
     } catch (IOException unreadable) {
       // When it can be read, it is compared in its turn.
@@ -165,20 +166,36 @@ final class RepeatedLines {
     }
   }
 
-  /** Searches a file backwards, as far as an event from before some time. */
-  private boolean mayHaveSince(WatchedFile file, long sinceNs, byte[] event) throws IOException {
+  /**
+   * Searches a file backwards for an event, as far as one that is too old to come after it.
+   *
+   * @param mayBeEdited whether any event of the same time will do
+   */
+  private boolean mayHave(WatchedFile file, byte[] event, long timeNs, boolean mayBeEdited)
+      throws IOException {
     long size = file.writtenBytes();
     for (long end = size; end > 0; end -= LogLines.MAX_LINE_BYTES) {
       if (size - end > MOST_SEARCHED_BYTES || hasJustBefore(file, end, event)) {
         return true;
       }
       long from = Math.max(0, end - LogLines.MAX_LINE_BYTES);
-      if (survey.linesOf(file, from, Math.min(end, from + LogSurvey.WINDOW_BYTES)).lines.stream()
-          .anyMatch(line -> line.kind() == Kind.EVENT && line.timeNs() < sinceNs)) {
+      List<Long> first = timesIn(file, from, Math.min(end, from + LogSurvey.WINDOW_BYTES));
+      if (mayBeEdited
+          && (first.isEmpty() || first.getFirst() - disorderNs <= timeNs)
+          && timesIn(file, from, Math.min(size, end + LogLines.MAX_LINE_BYTES)).contains(timeNs)) {
+        return true;
+      } else if (first.stream().anyMatch(earlyNs -> earlyNs < timeNs - disorderNs)) {
         break;
       }
     }
     return false;
+  }
+
+  private List<Long> timesIn(WatchedFile file, long from, long to) throws IOException {
+    return survey.linesOf(file, from, to).lines.stream()
+        .filter(line -> line.kind() == Kind.EVENT)
+        .map(Line::timeNs)
+        .toList();
   }
 
   private static boolean hasJustBefore(WatchedFile file, long end, byte[] event)

@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.logs;
 
+import io.slicewatch.feeds.FileWatch;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -56,8 +57,8 @@ final class WatchedFile implements AutoCloseable {
   /** Whether another file has taken over from it. */
   boolean isRotated;
 
-  /** Whether it was its family's last to be written, and the log that was made for it is empty. */
-  boolean hasEmptySuccessor;
+  /** Whether it is held though it is idle, if the kernel does not say whether it has a writer. */
+  boolean awaitsSuccessor;
 
   /** Whether a batch that the cluster has taken has a mark of it. */
   boolean isMarked;
@@ -158,7 +159,7 @@ final class WatchedFile implements AutoCloseable {
   private boolean isOpenForWriting() {
     try {
       Writers now = pin != null && channel != null ? pin.writers() : Writers.NONE;
-      return now == Writers.SOME || (now == Writers.UNKNOWN && hasEmptySuccessor);
+      return now == Writers.SOME || (now == Writers.UNKNOWN && awaitsSuccessor);
     } catch (IOException cannotAsk) {
       return true;
     }
@@ -168,6 +169,7 @@ final class WatchedFile implements AutoCloseable {
   void hold(long nowNanos) throws IOException {
     boolean isTrial = !wasTried && !isHeld();
     wasTried = true;
+    written.expire();
     try {
       if (isTrial || !hasEnded(nowNanos)) {
         open();
@@ -276,7 +278,20 @@ final class WatchedFile implements AutoCloseable {
     return channel;
   }
 
-  /** How much it has now. */
+  /** Whether it is open, and only a {@link FileWatch} can tell when its last writer has gone. */
+  boolean hasUnknownWriters() {
+    return channel != null && writers == Writers.UNKNOWN;
+  }
+
+  int addTo(FileWatch watch) throws IOException {
+    return watch.add(Objects.requireNonNull(pin));
+  }
+
+  boolean hasGrownSinceTheLook() throws IOException {
+    return open().size() != length;
+  }
+
+  /** How much it has now, or had at the last look if it ends in zeros. */
   long writtenBytes() throws IOException {
     return written.endIn(open().size());
   }

@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.logs;
 
+import java.util.function.Predicate;
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -38,6 +40,11 @@ final class WatchedFiles implements AutoCloseable {
   /** One reason is enough for a gap. The others are only for the agent's log. */
   private static final int MOST_REASONS = 20;
 
+  // Deleted logs that nothing has replaced are held for a quiet writer while that costs no more.
+  private static final long SPARED_NS = HOURS.toNanos(1);
+  private static final long MOST_SPARED_BYTES = 64 << 20;
+  private static final int MOST_SPARED = 64;
+
   /** A file, its place as {@link PathText}, and the family that it was first seen in. */
   record Sighting(FileId id, String place, String family) {
     Sighting(FileId id, String place) {
@@ -66,6 +73,9 @@ final class WatchedFiles implements AutoCloseable {
   private final Map<String, WatchedFile> files = new LinkedHashMap<>();
   private final RareWarning unreadable = new RareWarning(LOG);
   private final RareWarning forbidden = new RareWarning(LOG);
+  private final RareWarning unwatchable = new RareWarning(LOG);
+
+  final ReleasedFiles released = new ReleasedFiles(this::lose);
 
   /** The files with no mark that a predecessor saw, or that have got away. */
   private final List<Sighting> unmarked;
@@ -102,6 +112,7 @@ final class WatchedFiles implements AutoCloseable {
     boolean wasUnwatched = nowNanos - lookedNanos > UNWATCHED_NS;
     lookedNanos = nowNanos;
     deleted = null;
+    released.look();
     FilePatterns.Listing listing = patterns.list();
     archives = listing.archives();
     noteBlocked(listing.blocked());
@@ -121,7 +132,7 @@ final class WatchedFiles implements AutoCloseable {
         .forEach(
             (inode, found) -> files.computeIfAbsent(inode, _ -> new WatchedFile(found, nowNanos)));
     tellRotated();
-    tellUnreplaced();
+    tellUnreplaced(nowNanos);
     hold(nowNanos);
     sizes.forEach((file, size) -> {
       if (file.size < size) {
@@ -146,20 +157,29 @@ final class WatchedFiles implements AutoCloseable {
     isWhole = places.isEmpty();
   }
 
-  private void stamp(Set<Path> searched, boolean wasUnwatched) {
+  private void stamp(Map<Path, Predicate<String>> searched, boolean wasUnwatched) {
     Map<String, FolderStamp> stamps = new HashMap<>();
-    for (Path folder : searched) {
+    searched.forEach((folder, isLog) -> {
       String place = PathText.of(folder);
       FolderStamp last = folders.get(place);
-      FolderStamp now = FolderStamp.of(folder, last);
+      FolderStamp now = FolderStamp.of(folder, isLog, last);
       if (now != null) {
         stamps.put(place, now);
-        if (wasUnwatched && last != null && now.showsAVisitSince(last)) {
-          lose("something has come and gone unwatched in " + folder + ", and may have been a log");
+        if (wasUnwatched && last != null && now.showsAVisitSince(last) && !hasLostLogsBelow(folder)) {
+          lose(folder + " has changed unwatched, so a log may have come and gone there");
         }
       }
-    }
+    });
     folders = stamps;
+  }
+
+  /** Whether a folder in it has gone that had logs. Their own marks say whether that is a gap. */
+  private boolean hasLostLogsBelow(Path folder) {
+    return folders.entrySet().stream()
+        .filter(each -> each.getValue().hasLogs())
+        .map(each -> PathText.toPath(each.getKey()))
+        .filter(inner -> inner.startsWith(folder) && !inner.equals(folder))
+        .anyMatch(inner -> Files.notExists(folder.resolve(inner.getName(folder.getNameCount()))));
   }
 
   private void trace(WatchedFile file, boolean wasUnwatched, long nowNanos) throws IOException {
@@ -198,20 +218,28 @@ final class WatchedFiles implements AutoCloseable {
   }
 
   /** A service that has not written to its new log may not have left the old one. */
-  private void tellUnreplaced() {
+  private void tellUnreplaced(long nowNanos) {
     Set<String> empty = new HashSet<>();
+    Set<String> listed = new HashSet<>();
     Map<String, Long> writtenNs = new HashMap<>();
     for (WatchedFile file : files.values()) {
+      if (file.isListed) {
+        listed.add(file.place());
+      }
       if (file.size > 0) {
         writtenNs.merge(file.family(), file.modifiedNs, Math::max);
       } else if (file.isListed) {
         empty.add(file.place());
       }
     }
+    long room = MOST_SPARED_BYTES;
     for (WatchedFile file : files.values()) {
-      file.hasEmptySuccessor =
-          empty.contains(file.family())
-              && file.modifiedNs >= writtenNs.getOrDefault(file.family(), 0L);
+      boolean isLast = file.modifiedNs >= writtenNs.getOrDefault(file.family(), 0L);
+      long cost = Math.max(file.size, MOST_SPARED_BYTES / MOST_SPARED);
+      boolean isSpared =
+          isLast && file.isDeleted && !listed.contains(file.family()) && cost <= room && nowNanos - file.changedNanos < SPARED_NS;
+      room -= isSpared ? cost : 0;
+      file.awaitsSuccessor = isSpared || (isLast && empty.contains(file.family()));
     }
   }
 
@@ -319,6 +347,21 @@ final class WatchedFiles implements AutoCloseable {
     return file;
   }
 
+  /** Lets go of a deleted file that has been read to its end, unless its writes would go unseen. */
+  boolean release(WatchedFile file) throws IOException {
+    try {
+      if (file.hasUnknownWriters()) {
+        released.add(file);
+      }
+    } catch (IOException e) {
+      unwatchable.warn("the deleted " + file.path() + " stays open, since " + e.getMessage());
+      return false;
+    }
+    forget(file);
+    released.look();
+    return true;
+  }
+
   void forget(WatchedFile file) throws IOException {
     files.remove(file.id.inode());
     if (!file.isMarked && !file.hasEnded(nanoTime.getAsLong())) {
@@ -354,6 +397,7 @@ final class WatchedFiles implements AutoCloseable {
 
   /** Tells whether the batch that is being made must have a gap. */
   boolean sendLosses() {
+    released.send();
     sentLosses.addAll(newLosses);
     newLosses.clear();
     return !sentLosses.isEmpty();
@@ -361,6 +405,7 @@ final class WatchedFiles implements AutoCloseable {
 
   /** Notes that the cluster has taken that batch, which accounts for some sightings. */
   void taken(List<Sighting> accountedFor) {
+    released.taken();
     sentLosses.clear();
     unmarked.removeAll(accountedFor);
   }
@@ -380,6 +425,7 @@ final class WatchedFiles implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    released.close();
     for (WatchedFile file : files.values()) {
       file.close();
     }

@@ -194,6 +194,22 @@ class PartitionIdsTest {
     assertThat(write(3, 5, this::event)).containsOnly(NONE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, false", "3, true"})
+  void aTopicThatHasGrownMayRepeatAnotherPartitionsRecords(int partitions, boolean wasSeen) {
+    ids.allowForGrowth("", 2, 0);
+    String note = wasSeen ? "" : ids.noteForSuccessor(0);
+    long foundNs = wasSeen ? nowMs * 1_000_000 : 0;
+    for (int relay = 0; relay < 2; relay++, foundNs = 0, nowMs += 10) {
+      ids = newIds();
+      ids.allowForGrowth(note, partitions, foundNs);
+
+      assertThat(write(0, 2, this::event)).containsOnly(partitions > 2 ? BEYOND_WINDOW : NONE);
+      assertThat(write(60_001, 60_003, this::event)).containsOnly(NONE);
+      note = ids.noteForSuccessor(written.size());
+    }
+  }
+
   /** Kafka has dropped some offsets. An empty object stands for a transaction's marker. */
   private void takeOverWithout(String note, long dropped, long droppedUntil) {
     long end = written.size();

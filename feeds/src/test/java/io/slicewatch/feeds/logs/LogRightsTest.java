@@ -7,7 +7,6 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.slicewatch.testing.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
@@ -105,16 +104,75 @@ class LogRightsTest {
   }
 
   @Test
-  @KnownBug("N8620")
   void soIsOneThatHasNoSuccessor() throws Exception {
     readsAQuietWritersLine("rm shop/a.log", "true");
   }
 
-  private void readsAQuietWritersLine(String first, String later) throws Exception {
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void itIsLetGoInTheEndAndThenEachLineIsAGap(boolean writes, boolean restarts) throws Exception {
+    OutputStream writer = openAnothersLog();
+    withoutRootsRights(() -> {
+      try (writer) {
+        rig.run();
+        rig.shell("rm shop/a.log");
+        rig.run();
+        rig.pass(Duration.ofHours(2));
+        rig.run();
+        assertThat(rig.gaps).isEmpty();
+        assertThat(rig.promisedNs).isEqualTo(rig.nowNs - TailRig.DELAY.toNanos());
+        for (int line = 0; writes && line < 2; line++) {
+          if (restarts) {
+            rig.close();
+          }
+          idle();
+          long writtenNs = rig.nowNs;
+          writer.write(rig.event(line).getBytes(UTF_8));
+          idle();
+          assertThat(restarts ? rig.promisedNs < writtenNs : rig.gaps.getLast().has(writtenNs))
+              .isTrue();
+        }
+      }
+      rig.run();
+      int gaps = rig.gaps.size();
+      if (restarts) {
+        rig.close();
+      }
+      idle();
+
+      assertThat(rig.openFiles()).isEmpty();
+      assertThat(rig.gaps).hasSize(writes && !restarts ? 2 : gaps);
+      assertThat(rig.promisedNs == rig.nowNs - TailRig.DELAY.toNanos())
+          .isEqualTo(!writes || !restarts);
+    });
+  }
+
+  @Test
+  void aLargeLogOfAJobThatHasEndedIsSoonLetGo() throws Exception {
+    openAnothersLog().close();
+    rig.shell("truncate -s 65M shop/a.log; echo >> shop/a.log");
+    withoutRootsRights(() -> {
+      rig.run();
+      rig.shell("rm shop/a.log");
+      idle();
+      assertThat(rig.openFiles()).isEmpty();
+      rig.close();
+      idle();
+    });
+
+    assertThat(rig.gaps).isEmpty();
+    assertThat(rig.promisedNs).isEqualTo(rig.nowNs - TailRig.DELAY.toNanos());
+  }
+
+  private OutputStream openAnothersLog() throws IOException {
     assumeTrue(Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0));
     rig.write("shop/a.log", "starting\n");
     rig.shell("chown 65534 shop/a.log; chmod 644 shop/a.log");
-    try (OutputStream writer = Files.newOutputStream(rig.logs.resolve("shop/a.log"), APPEND)) {
+    return Files.newOutputStream(rig.logs.resolve("shop/a.log"), APPEND);
+  }
+
+  private void readsAQuietWritersLine(String first, String later) throws Exception {
+    try (OutputStream writer = openAnothersLog()) {
       withoutRootsRights(() -> {
         rig.run();
         rig.shell(first);

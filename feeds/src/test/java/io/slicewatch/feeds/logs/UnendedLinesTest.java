@@ -75,6 +75,21 @@ class UnendedLinesTest {
     assertThat(heldNs()).isZero();
   }
 
+  @Test
+  void zerosThatAreNoHoleAreReadOnceForABatch() throws IOException {
+    int zeros = 16 << 20;
+    rig.write("0.log", rig.event("x".repeat(1000)).repeat(1000) + "\0".repeat(zeros));
+    long before = bytesRead();
+    var _ = rig.step();
+
+    assertThat(rig.arrivals).hasSizeGreaterThan(200);
+    assertThat(bytesRead() - before).isLessThan(2L * zeros);
+  }
+
+  private static long bytesRead() throws IOException {
+    return Long.parseLong(Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst().split(" ")[1]);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void alsoIfItsWriterCrashesAndGoesOnBeyondTheZeros(boolean restarts) throws IOException {

@@ -127,9 +127,14 @@ final class PagedViolations {
     return alerts.containsKey(violation);
   }
 
-  /** Whether twice as many could be open, so that other rules' first alerts push none out. */
-  boolean hasRoom() {
-    return alerts.values().stream().filter(alert -> alert.told != Action.RESOLVE).count()
+  /**
+   * Whether twice as many could be open, so that other rules' first alerts push none out. Those from
+   * before a time do not count, since many rules' alerts never end.
+   */
+  boolean hasRoom(long sinceNs) {
+    return alerts.values().stream()
+            .filter(alert -> alert.told != Action.RESOLVE && alert.timeNs >= sinceNs)
+            .count()
         < MOST_ALERTS / 2;
   }
 

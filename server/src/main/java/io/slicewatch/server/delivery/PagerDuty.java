@@ -250,7 +250,7 @@ final class PagerDuty implements Receiver {
     List<Verdict> singles = new ArrayList<>();
     List<Verdict> others = new ArrayList<>();
     for (Verdict verdict : group.verdicts()) {
-      boolean hasRoom = singles.size() < mostAtOnce || paged.hasRoom();
+      boolean hasRoom = singles.size() < mostAtOnce || paged.hasRoom(verdict.timeNs() - GROUP_NS);
       boolean isSingle =
           subject == Subject.VIOLATIONS && (paged.has(verdict.id()) || (hasRoom && admit(verdict)));
       (isSingle ? singles : others).add(verdict);
