@@ -348,14 +348,19 @@ class CourierTest {
 
   private static Verdict verdict(
       String name, int number, Verdict.Kind kind, Map<String, String> binding, long lostEvents) {
+    return verdict(name, number, kind, binding, lostEvents, 1);
+  }
+
+  static Verdict verdict(
+      String name, int number, Verdict.Kind kind, Map<String, String> binding, long lostEvents, long timeNs) {
     Verdict.Rule rule = new Verdict.Rule(name, 1, "", "", "", false);
     return new Verdict(
         new VerdictId(number, number),
         kind,
         rule,
         binding,
-        1,
-        1,
+        timeNs,
+        timeNs,
         "broken",
         List.of(),
         "",

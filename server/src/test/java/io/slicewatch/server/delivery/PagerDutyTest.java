@@ -1,5 +1,6 @@
 package io.slicewatch.server.delivery;
 
+import java.util.stream.Collectors;
 import static io.slicewatch.server.delivery.CourierTest.resolutionOf;
 import static io.slicewatch.server.delivery.CourierTest.violation;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -395,6 +396,28 @@ class PagerDutyTest {
         Thread.sleep(10);
       }
     }
+  }
+
+  @Test
+  void oldAlertsThatNeverEndLeaveRoomForARulesLaterViolations() throws Exception {
+    PagedViolations paged = new PagedViolations(log, "d", () -> level);
+    IntStream.range(100, 300).forEach(number -> paged.add(violation("endless", number)));
+    paged.store();
+    pager = takeOver();
+    long laterNs = Duration.ofHours(1).toNanos();
+    List<Notification.Group> groups =
+        IntStream.range(0, 9)
+            .mapToObj(number -> CourierTest.verdict("rule" + Math.max(6, number), number, Verdict.Kind.VIOLATION, Map.of(), 0, laterNs))
+            .collect(Collectors.groupingBy(Verdict::rule))
+            .values()
+            .stream()
+            .map(ofRule -> new Notification.Group(ofRule.size(), ofRule))
+            .toList();
+
+    pager.send(new Notification(Subject.VIOLATIONS, 0, 1, groups, List.of()));
+    makePutOffCalls();
+
+    assertThat(open).containsOnlyKeys(IntStream.range(0, 9).mapToObj(PagerDutyTest::keyOf).toList());
   }
 
   @Test
