@@ -49,8 +49,6 @@ Five more models tested on real processes, on crowded cores. These leads of thei
 | Under a gap with no keys, a violation at a later step than the true one lacked the reason "perhaps earlier" | Also in 0.4.0 |
 | An edit is refused without `--fresh` if a message newly shows a looked-up field, or a field gets an `as`. One to a wholly different parameter is taken, and inherits nothing | Once each |
 | A snapshot inside a crowd forgets `RuleLookups.hasHandedOver`, so the hand-over may be repeated with later origins | By reading |
-| A late first line of a new `app.N.log` beside `app.log` is passed over, and withdraws nothing (`isOld` in `RepeatedLines`) | By reading |
-| PagerDuty's 100 open alerts include those of rules that never resolve, so an old destination gets [N8604](bugs/N8604-three-rules-get-fewer-pages.md) back | By reading |
 
 None of them tried these:
 
@@ -86,7 +84,6 @@ It is fixed, as [N8722](bugs/N8722-an-empty-fetch-counted-as-a-loss.md).
 | A rule's past may end at a first event that a failover then loses (N8500). The post had no 200, and is not retried | `ChangeMarks` reports first events from the draft | Unsure | Report once that draft is committed |
 | A late `clock` gap makes suspects of violations that no time or order could spare (N8551) | `Withdrawer.couldHaveMoved` asks only whether the evidence has an event of that source | Likely | Spare a failure that its own event decides |
 | Each post without times copies a map of up to 64 types at its node, and again at its lane (N951). Each keyed post logs one more note (N664) | `LastPosts.and`, and `PostIntake.giverOf` | The work is sure, and its cost is not measured | Update the map in place |
-| The agent reads all the zeros at a log's end at each look, if they are written and no hole (N8613) | `WrittenPart.endIn` remembers nothing of such a file | The same | Read past the last end only when the file's length or time changes, and now and then |
 
 ### Held, or read with no lead
 

@@ -31,9 +31,10 @@ with no gap only on proof, and never relay a line that may have been relayed.**
 | Is it a copy? | It has another's first event, and that one's proof or the other way round | `RepeatedLines.passKin` |
 | May a line be a repeat? | Its file may have been made from another, which has relayed events both no earlier and no later | `RepeatedLines.sieve` |
 | Did a file come and go unseen? | A new compressed file that no followed file accounts for | `Archives` |
-| Did one come and go while the agent was down? | A folder with a new time and the same entries | `FolderStamp` |
+| Did one come and go while the agent was down? | A folder with a new time and the same logs | `FolderStamp` |
 | Where is a log that was deleted unwatched? | Among the descriptors in `/proc` | `DeletedFiles` |
 | Can a deleted file still grow? | The kernel refuses a lease while it has a writer | `PinnedFile.writers` |
+| And if it will not say? | A watch that outlives the descriptor, and tells of each write and of the end | `ReleasedFiles` |
 
 Watching is apart from reading. `WatchedFiles` lists and holds files and knows no offsets, so a second thread runs it while a call waits, and it
 outlives a batch that fails. What it has seen beyond the cluster's marks is saved too. `FileChanges` compares marks with files before every

@@ -22,10 +22,13 @@ It cannot give a false violation: a file is read on only with its mark's proof, 
 
 **Cost.** One reading of every descriptor's link. If a log is compressed while an agent that cannot inspect processes is down, its host's rules wait until the service next logs a line.
 
-**Left.** An agent that cannot inspect the writer, and no new file at the path. All that it can see is then the same as for a job or a pod that has ended and was removed, and waiting for those would never end.
+**Left, with a proof.** An agent that cannot inspect the writer, and no new file at the path. Take two runs while the agent is down: in one the writer exits and its log is removed, and in the other the log is removed and the writer stays.
+The folders are the same in both from then on. The file has no name, so only a descriptor, a watch or a handle leads to it. The first two ended with the agent's process, and the third needs a capability.
+So the agent promises the same in both runs. If it ever goes on without a gap in the first, it loses the second's later lines. If it never does, each pod that ends during a restart stops its host's rules for good, which is worse.
 `LogFilesTest.soDoesOneInWhosePlaceNoFileIsMade` is expected to fail.
 
 | Not used | Why |
 |---|---|
 | Keep a hard link to each log | It needs the right to write the log, and a folder on its file system. It also keeps the disk full that the deletion was meant to free |
+| A second process that keeps the descriptors | It ends with the agent's container or service, which is where processes cannot be inspected |
 | Save a handle for `open_by_handle_at` | It needs a capability that containers lack by default, as they lack the host's processes |

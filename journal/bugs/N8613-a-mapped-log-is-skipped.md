@@ -17,3 +17,6 @@ Remembering earlier lengths would miss one that an absent agent never saw. So th
 **Test.** `UnendedLinesTest.aLogThatIsExtendedWithZerosAndFilledInIsRead` and `alsoIfItsWriterCrashesAndGoesOnBeyondTheZeros`.
 
 **Cost.** One byte is read when a file's length changes. A mapped file costs a few calls at each listing, or a reading of all its last zeros if they are no hole, or its file system shows none.
+
+That reading was at first repeated for each 128 KiB of a backlog. It is now made once for a listing, into one buffer (`UnendedLinesTest.zerosThatAreNoHoleAreReadOnceForABatch`).
+Reading only when the length or time changes was not used: neither need change, and the promise would pass the line.

@@ -1,6 +1,6 @@
 # N8620: an agent that may not ask for a file's writers let go of a quiet service's old log
 
-State: partly fixed
+State: fixed
 
 **Found by** a developer, which is a model, by reading. [N7019](N7019-a-live-log-is-judged-by-its-name.md) had part of it under "Left".
 
@@ -8,11 +8,21 @@ State: partly fixed
 
 **Cause.** The kernel tells such an agent nothing of writers, so five idle minutes decided.
 
-**Fix.** Where the kernel does not tell, a family's last written file is held while the log that was made in its place is empty. That is the sign that [N7406](N7406-log-is-deleted-under-its-writer-unwatched.md) goes by. No rule waits for it.
+**Fix.** Time now decides only whether a deleted file's line is read or is a gap. Before the agent closes such a file it puts an `inotify` watch on it, which takes only the right to read (`ReleasedFiles`).
+The watch ends when the last process closes the file, which for a finished job is at once. Until then each write is a gap, and the file keeps its mark as `ORPHANED`, so a restarted agent waits as in [N7406](N7406-log-is-deleted-under-its-writer-unwatched.md).
+If no watch can be had, the file stays open.
 
-**Test.** `LogRightsTest.anothersQuietLogIsKeptUntilItsSuccessorIsWritten`.
+Lines are better than gaps, so a family's last file is also held while the log that was made in its place is empty. If none was made, it is held for an hour, as one of at most 64 files that have 64 MiB together.
 
-**Cost.** A deleted file keeps its room on the disk until its service next logs a line.
+| Not used | Why |
+|---|---|
+| Hold every such file for good | Each job or pod that has ended would keep its room on the disk |
+| Count `IN_OPEN` and `IN_CLOSE_WRITE` while it is held | The opens from before the watch cannot be counted |
+| Let go, see whether it lives on, and take it again | Only another process's descriptor leads to it then |
 
-**Left.** If no file is made in its place, it is let go after five idle minutes, since each job or pod that has ended would otherwise keep its room for good. Untried: an `inotify` watch, which outlives the agent's descriptors and tells of a write and of the inode's end.
-`LogRightsTest.soIsOneThatHasNoSuccessor` is expected to fail.
+**Test.** In `LogRightsTest`: `soIsOneThatHasNoSuccessor`, which was expected to fail, `itIsLetGoInTheEndAndThenEachLineIsAGap` and `anothersQuietLogIsKeptUntilItsSuccessorIsWritten`.
+It only reads more and adds gaps, so it makes no violation false.
+
+**Cost.** Up to 64 MiB of disk for an hour, and a restart in that hour is a gap. A reader that keeps a deleted log open passes for a writer if the agent then restarts.
+
+**Left.** A write through a memory mapping gives no event. A rotated file that was closed after five idle minutes, with its successor in use, has no watch if it is deleted later.

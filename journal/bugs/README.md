@@ -794,7 +794,12 @@ read only by its author.
 | [N8617](N8617-a-rolling-restart-strands-a-trouble.md) | fixed | after a rolling restart, a trouble's alert stayed open in PagerDuty |
 | [N8618](N8618-a-new-watch-tells-that-all-is-well.md) | fixed | a leader that had just begun to watch told that all was well while a trouble lasted |
 | [N8619](N8619-a-later-log-accounts-for-an-archive.md) | fixed | a later log of the same name accounted for an archive that was never read |
-| [N8620](N8620-a-quiet-writer-of-a-deleted-log.md) | partly fixed | an agent that may not ask for a file's writers let go of a quiet service's old log |
+| [N8620](N8620-a-quiet-writer-of-a-deleted-log.md) | fixed | an agent that may not ask for a file's writers let go of a quiet service's old log |
+| [N9000](N9000-kafka-records-that-have-gone-are-repeated.md) | fixed | a repeat counted twice if Kafka had dropped its original while the command was down |
+| [N9001](N9001-a-repeat-moves-to-an-added-partition.md) | fixed | a repeat counted twice after its topic had gained a partition |
+| [N9002](N9002-kafka-alerts-refused-a-shared-file.md) | fixed | `kafka-alerts` refused a client's file that had a consumer's settings |
+| [N9003](N9003-an-upgraded-agent-doubts-an-empty-log.md) | fixed | an agent that was upgraded from 0.4.0 made a gap for each empty log |
+| [N9004](N9004-a-late-first-line-is-taken-for-a-copy.md) | fixed | a late first line of a new numbered log was passed over, and withdrew nothing |
 | [N8621](N8621-a-line-that-was-left-out-comes-late.md) | fixed | a line that had been left out in a gap came late after its log was edited |
 | [N8650](N8650-the-wait-for-a-lost-probe-overran.md) | fixed | after one lost probe, rules waited up to 0.2 s longer than the manual says |
 | [N8651](N8651-a-wrong-vouch-blamed-before-its-gap.md) | fixed | after a wrong vouch, a shard reported violations before it had their gap |
