@@ -1,6 +1,5 @@
 package io.slicewatch.feeds;
 
-import java.util.function.IntConsumer;
 import static io.slicewatch.feeds.Libc.CLOSE;
 import static io.slicewatch.feeds.Libc.EAGAIN;
 import static io.slicewatch.feeds.Libc.O_CLOEXEC;
@@ -20,6 +19,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.function.IntConsumer;
 
 /**
  * Tells of deleted files whether they have been written, and when the last process has closed them.

@@ -72,9 +72,7 @@ public final class PinnedFile implements Closeable {
           "readlinkat", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, ADDRESS, JAVA_LONG));
   private static final MethodHandle SEEK =
       function(
-          "lseek",
-          FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT),
-          WITH_ERRNO);
+          "lseek", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT), WITH_ERRNO);
 
   private final int descriptor;
 

@@ -233,7 +233,7 @@ final class Partition {
       unreadable.warn(
           nameOf(record)
               + " is a gap, since it may repeat one whose ID is not known. Unless Kafka has"
- + " dropped records or added partitions, raise --id-window");
+              + " dropped records or added partitions, raise --id-window");
     } else if (content.repetition() == RecordReader.Repetition.ELSEWHERE) {
       unreadable.warn(
           nameOf(record)

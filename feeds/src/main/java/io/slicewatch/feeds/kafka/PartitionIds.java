@@ -121,7 +121,8 @@ final class PartitionIds {
     if (noted.find()) {
       int before = Integer.parseInt(noted.group(1));
       partitions = Math.max(before, ofTopic);
-      grownNs = Math.max(foundNs, before < ofTopic ? clock.getAsLong() : Long.parseLong(noted.group(2)));
+      grownNs =
+          Math.max(foundNs, before < ofTopic ? clock.getAsLong() : Long.parseLong(noted.group(2)));
     }
     if (grownNs > 0 && !layout.assumed().contains(Assumption.SAME_PARTITION)) {
       repeats.forgetUntil(new Moment(grownNs, 0));
@@ -330,7 +331,11 @@ final class PartitionIds {
     }
     if (format.dropsRepeats() && first <= position) {
       note =
-          " of " + partitions + " " + grownNs + (reach == null ? "" : " reach " + textOf(reach.until, reach.latest))
+          " of "
+              + partitions
+              + " "
+              + grownNs
+              + (reach == null ? "" : " reach " + textOf(reach.until, reach.latest))
               + " ids "
               + textOf(first, repeats.forgotten());
     }

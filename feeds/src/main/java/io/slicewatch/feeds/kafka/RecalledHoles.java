@@ -2,7 +2,9 @@ package io.slicewatch.feeds.kafka;
 
 import java.util.function.BiPredicate;
 
-/** Finds which offsets that gave no record, when IDs were recalled, had records that were counted. */
+/**
+ * Finds which offsets that gave no record, when IDs were recalled, had records that were counted.
+ */
 final class RecalledHoles {
   private final PartitionIds ids;
   private final BiPredicate<Long, Long> hasAll;

@@ -356,7 +356,8 @@ final class StartOffsets {
       ids.missRecords(start);
     }
     RecalledHoles holes =
-        new RecalledHoles(ids, start, (hole, until) -> brokers.hasAll(topic, id, hole, until).join());
+        new RecalledHoles(
+            ids, start, (hole, until) -> brokers.hasAll(topic, id, hole, until).join());
     Runnable moved = () -> relay.send(new RelayBatch(catchingUp, List.of()), _ -> "");
     try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
       RecentIds.recall(

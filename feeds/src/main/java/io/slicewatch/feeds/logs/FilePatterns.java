@@ -59,7 +59,8 @@ final class FilePatterns {
    *
    * @param files by their inodes
    * @param archives the compressed files, which are not read
-   * @param folders those that were searched for a pattern's name, or for a glob, each with the names that a log may have there
+   * @param folders those that were searched for a pattern's name, or for a glob, each with the
+   *     names that a log may have there
    * @param blocked the folders and links that could not be read, with the reasons
    */
   record Listing(
@@ -113,7 +114,8 @@ final class FilePatterns {
     boolean isLast = steps.size() == 1;
     boolean isSearched = step.isGlob || isLast;
     if (isSearched) {
-      listing.folders.merge(folder.path(), name -> isLast && isLog(name, step::matches), Predicate::or);
+      listing.folders.merge(
+          folder.path(), name -> isLast && isLog(name, step::matches), Predicate::or);
     }
     try {
       for (Path entry :

@@ -1,10 +1,10 @@
 package io.slicewatch.feeds.logs;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.slicewatch.feeds.logs.WatchedFiles.Seen;
 import java.io.IOException;
@@ -102,7 +102,8 @@ final class TailState implements AutoCloseable {
   private void read(JsonNode json) throws IOException {
     int format = json.path("format").asInt(0);
     if (format == FirstMarks.FORMAT) {
-      saved.addAll(FirstMarks.read(json.path("saved"), Files.getLastModifiedTime(file).to(NANOSECONDS)));
+      saved.addAll(
+          FirstMarks.read(json.path("saved"), Files.getLastModifiedTime(file).to(NANOSECONDS)));
     } else if (format == FORMAT) {
       Stored stored = JsonMapper.shared().treeToValue(json, Stored.class);
       for (Entry entry : stored.saved) {

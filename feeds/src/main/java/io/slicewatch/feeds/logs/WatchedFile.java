@@ -1,11 +1,11 @@
 package io.slicewatch.feeds.logs;
 
-import io.slicewatch.feeds.FileWatch;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.slicewatch.feeds.FileWatch;
 import io.slicewatch.feeds.PathText;
 import io.slicewatch.feeds.PinnedFile;
 import io.slicewatch.feeds.PinnedFile.Writers;

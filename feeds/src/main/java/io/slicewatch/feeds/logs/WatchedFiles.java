@@ -1,8 +1,7 @@
 package io.slicewatch.feeds.logs;
 
-import java.util.function.Predicate;
-import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.slicewatch.feeds.PathText;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -165,7 +165,10 @@ final class WatchedFiles implements AutoCloseable {
       FolderStamp now = FolderStamp.of(folder, isLog, last);
       if (now != null) {
         stamps.put(place, now);
-        if (wasUnwatched && last != null && now.showsAVisitSince(last) && !hasLostLogsBelow(folder)) {
+        if (wasUnwatched
+            && last != null
+            && now.showsAVisitSince(last)
+            && !hasLostLogsBelow(folder)) {
           lose(folder + " has changed unwatched, so a log may have come and gone there");
         }
       }
@@ -237,7 +240,11 @@ final class WatchedFiles implements AutoCloseable {
       boolean isLast = file.modifiedNs >= writtenNs.getOrDefault(file.family(), 0L);
       long cost = Math.max(file.size, MOST_SPARED_BYTES / MOST_SPARED);
       boolean isSpared =
-          isLast && file.isDeleted && !listed.contains(file.family()) && cost <= room && nowNanos - file.changedNanos < SPARED_NS;
+          isLast
+              && file.isDeleted
+              && !listed.contains(file.family())
+              && cost <= room
+              && nowNanos - file.changedNanos < SPARED_NS;
       room -= isSpared ? cost : 0;
       file.awaitsSuccessor = isSpared || (isLast && empty.contains(file.family()));
     }

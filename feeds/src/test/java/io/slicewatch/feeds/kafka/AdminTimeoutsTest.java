@@ -23,10 +23,7 @@ class AdminTimeoutsTest {
   private static void takes(String name, String value) throws IOException {
     try (ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
       Map<String, String> client =
-          Map.of(
-              "bootstrap.servers",
-              "127.0.0.1:" + silent.getLocalPort(),
-name, value);
+          Map.of("bootstrap.servers", "127.0.0.1:" + silent.getLocalPort(), name, value);
 
       assertThatCode(() -> new Brokers(client).close()).doesNotThrowAnyException();
     }

@@ -1,7 +1,5 @@
 package io.slicewatch.feeds.kafka;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.BEYOND_WINDOW;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.NONE;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.REPEAT;
@@ -22,6 +20,8 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A partition with a window of 5 offsets, and a stated delay of 2 s. */
 class PartitionIdsTest {
@@ -216,9 +216,12 @@ class PartitionIdsTest {
     ids = newIds();
     RecalledHoles holes =
         new RecalledHoles(
-            ids, ids.beginRecall(note, end), (from, until) -> from >= droppedUntil || until <= dropped);
+            ids,
+            ids.beginRecall(note, end),
+            (from, until) -> from >= droppedUntil || until <= dropped);
     for (ConsumerRecord<byte[], byte[]> record : written) {
-      if ((record.offset() < dropped || record.offset() >= droppedUntil) && record.value().length > 2) {
+      if ((record.offset() < dropped || record.offset() >= droppedUntil)
+          && record.value().length > 2) {
         holes.passTo(record.offset(), end);
         reader.readOrWait(record, ids);
       }

@@ -87,7 +87,8 @@ class UnendedLinesTest {
   }
 
   private static long bytesRead() throws IOException {
-    return Long.parseLong(Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst().split(" ")[1]);
+    return Long.parseLong(
+        Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst().split(" ")[1]);
   }
 
   @ParameterizedTest

@@ -1,10 +1,10 @@
 package io.slicewatch.feeds.logs;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.testing.KnownBug;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
@@ -70,7 +70,8 @@ class UnseenLogsTest {
         "marks":{"files":[{"id":"%s","path":"%s","source":"s","offset":0,"head":"","tailHash":0,
         "isFinished":false}],"former":[]}}]}
         """
-            .formatted(rig.logs, rig.position, rig.bookmark, Files.getAttribute(log, "fileKey"), log));
+            .formatted(
+                rig.logs, rig.position, rig.bookmark, Files.getAttribute(log, "fileKey"), log));
     rig.shell(changes ? "echo x > shop/app.log; : > shop/app.log" : "true");
     rig.run();
 

@@ -128,8 +128,8 @@ final class PagedViolations {
   }
 
   /**
-   * Whether twice as many could be open, so that other rules' first alerts push none out. Those from
-   * before a time do not count, since many rules' alerts never end.
+   * Whether twice as many could be open, so that other rules' first alerts push none out. Those
+   * from before a time do not count, since many rules' alerts never end.
    */
   boolean hasRoom(long sinceNs) {
     return alerts.values().stream()

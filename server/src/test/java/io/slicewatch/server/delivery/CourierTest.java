@@ -352,7 +352,12 @@ class CourierTest {
   }
 
   static Verdict verdict(
-      String name, int number, Verdict.Kind kind, Map<String, String> binding, long lostEvents, long timeNs) {
+      String name,
+      int number,
+      Verdict.Kind kind,
+      Map<String, String> binding,
+      long lostEvents,
+      long timeNs) {
     Verdict.Rule rule = new Verdict.Rule(name, 1, "", "", "", false);
     return new Verdict(
         new VerdictId(number, number),

@@ -1,6 +1,5 @@
 package io.slicewatch.server.delivery;
 
-import java.util.stream.Collectors;
 import static io.slicewatch.server.delivery.CourierTest.resolutionOf;
 import static io.slicewatch.server.delivery.CourierTest.violation;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -407,7 +407,14 @@ class PagerDutyTest {
     long laterNs = Duration.ofHours(1).toNanos();
     List<Notification.Group> groups =
         IntStream.range(0, 9)
-            .mapToObj(number -> CourierTest.verdict("rule" + Math.max(6, number), number, Verdict.Kind.VIOLATION, Map.of(), 0, laterNs))
+            .mapToObj(number ->
+                CourierTest.verdict(
+                    "rule" + Math.max(6, number),
+                    number,
+                    Verdict.Kind.VIOLATION,
+                    Map.of(),
+                    0,
+                    laterNs))
             .collect(Collectors.groupingBy(Verdict::rule))
             .values()
             .stream()
@@ -417,7 +424,8 @@ class PagerDutyTest {
     pager.send(new Notification(Subject.VIOLATIONS, 0, 1, groups, List.of()));
     makePutOffCalls();
 
-    assertThat(open).containsOnlyKeys(IntStream.range(0, 9).mapToObj(PagerDutyTest::keyOf).toList());
+    assertThat(open)
+        .containsOnlyKeys(IntStream.range(0, 9).mapToObj(PagerDutyTest::keyOf).toList());
   }
 
   @Test
