@@ -794,7 +794,12 @@ read only by its author.
 | [N8617](N8617-a-rolling-restart-strands-a-trouble.md) | fixed | after a rolling restart, a trouble's alert stayed open in PagerDuty |
 | [N8618](N8618-a-new-watch-tells-that-all-is-well.md) | fixed | a leader that had just begun to watch told that all was well while a trouble lasted |
 | [N8619](N8619-a-later-log-accounts-for-an-archive.md) | fixed | a later log of the same name accounted for an archive that was never read |
-| [N8620](N8620-a-quiet-writer-of-a-deleted-log.md) | partly fixed | an agent that may not ask for a file's writers let go of a quiet service's old log |
+| [N8620](N8620-a-quiet-writer-of-a-deleted-log.md) | fixed | an agent that may not ask for a file's writers let go of a quiet service's old log |
+| [N9000](N9000-kafka-records-that-have-gone-are-repeated.md) | fixed | a repeat counted twice if Kafka had dropped its original while the command was down |
+| [N9001](N9001-a-repeat-moves-to-an-added-partition.md) | fixed | a repeat counted twice after its topic had gained a partition |
+| [N9002](N9002-kafka-alerts-refused-a-shared-file.md) | fixed | `kafka-alerts` refused a client's file that had a consumer's settings |
+| [N9003](N9003-an-upgraded-agent-doubts-an-empty-log.md) | fixed | an agent that was upgraded from 0.4.0 made a gap for each empty log |
+| [N9004](N9004-a-late-first-line-is-taken-for-a-copy.md) | fixed | a late first line of a new numbered log was passed over, and withdrew nothing |
 | [N8621](N8621-a-line-that-was-left-out-comes-late.md) | fixed | a line that had been left out in a gap came late after its log was edited |
 | [N8650](N8650-the-wait-for-a-lost-probe-overran.md) | fixed | after one lost probe, rules waited up to 0.2 s longer than the manual says |
 | [N8651](N8651-a-wrong-vouch-blamed-before-its-gap.md) | fixed | after a wrong vouch, a shard reported violations before it had their gap |
@@ -826,7 +831,7 @@ read only by its author.
 | [N8405](N8405-rounding-over-a-range-was-anything.md) | fixed | a rounded quotient of a range could be anything |
 | [N8406](N8406-a-spill-keeps-the-room-of-checkpoints.md) | fixed | on a nearly full disk, a spill's dead pages kept checkpoints out for good |
 | [N8407](N8407-a-burst-crowds-the-rules-of-other-types.md) | fixed | a burst of one type gave the rules of other types a `crowded` gap |
-| [N8408](N8408-a-replacement-cannot-fetch-its-tiles.md) | partly fixed | with under 512 MiB free, a lost copy was never replaced, and no lane was trimmed |
+| [N8408](N8408-a-replacement-cannot-fetch-its-tiles.md) | fixed | with under 512 MiB free, a lost copy was never replaced, and no lane was trimmed |
 | [N8409](N8409-a-moved-newcomers-tail-starts-in-1970.md) | fixed | a lost host's gap started in 1970, and withdrew every stored violation of its types |
 | [N8410](N8410-the-oracle-ignored-an-overflow-at-a-windows-edge.md) | fixed | the oracle ignored an overflow that a window's edge allows |
 | [N8411](N8411-a-new-lanes-tail-file-hides-what-is-kept.md) | fixed | a loss of power just after a lane was added hid all earlier events from backtests |
@@ -899,7 +904,7 @@ read only by its author.
 | [N8460](N8460-a-damaged-backup-is-half-restored.md) | fixed | two kinds of damaged backup got a 500, and one left a cluster half restored |
 | [N8461](N8461-a-suspension-that-frees-nothing.md) | fixed | a rule that had filled the disks and the memory was suspended, and freed neither |
 | [N8462](N8462-alerts-are-late-after-an-allowed-stop.md) | open | just after a burst, alerts were late after a stop that `can-stop` had allowed |
-| [N8463](N8463-a-replacement-fills-a-small-disk.md) | open | a lost copy is rebuilt on a disk that is too small, and all intake stops |
+| [N8463](N8463-a-replacement-fills-a-small-disk.md) | fixed | a lost copy was rebuilt on a disk that is too small, and all intake stopped |
 | [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
@@ -930,6 +935,9 @@ read only by its author.
 | [N8730](N8730-a-test-of-memory-counted-running-versions.md) | fixed | a test of the heap that edits take counted the versions that still ran |
 | [N8720](N8720-a-new-type-reached-back-to-the-first-wait.md) | fixed | a new type of a client that is always late withdrew old violations |
 | [N8721](N8721-old-verdicts-kept-tiles-off-a-disk.md) | fixed | a rule was suspended while old verdicts held the disk |
+| [N8900](N8900-an-early-bound-counts-as-a-late-one.md) | open | a timer's early bound counts as a late one, so a true timeout just before a gap is withdrawn |
+| [N8901](N8901-a-backlog-behind-a-retry-is-blamed.md) | fixed | an event that was queued behind a prompt retry was blamed |
+| [N8902](N8902-wrong-times-that-withdrew-nothing.md) | fixed | wrong times that were told late withdrew too little, and too much |
 | [N8722](N8722-an-empty-fetch-counted-as-a-loss.md) | fixed | Kafka's audit took an empty answer for a loss, or failed on it |
 | [N8800](N8800-a-drain-drops-a-cut-off-nodes-events.md) | fixed | a drain dropped the kept events of a node that was cut off for 4 s |
 | [N8801](N8801-a-restored-lane-gives-up-what-a-silent-copy-has.md) | fixed | a restored lane gave up entries that its silent other copy had |
