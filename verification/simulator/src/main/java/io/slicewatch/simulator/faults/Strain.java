@@ -221,13 +221,15 @@ public final class Strain implements Backlog {
     }
     // A copy keeps the deliveries of its last few seconds, so the lanes go well past those first.
     Map<Integer, Long> keptFrom = new TreeMap<>(ends);
-    world.network().addObserver((_, _, message) -> {
-      if (message instanceof Delivery sent
-          && sent.toOffset() > ends.getOrDefault(sent.lane(), Long.MAX_VALUE)
-          && sent.entryBytes() <= MOST_DELIVERED_BYTES) {
-        keptFrom.merge(sent.lane(), sent.fromOffset(), Math::min);
-      }
-    });
+    world
+        .network()
+        .addObserver((_, _, message) -> {
+          if (message instanceof Delivery sent
+              && sent.toOffset() > ends.getOrDefault(sent.lane(), Long.MAX_VALUE)
+              && sent.entryBytes() <= MOST_DELIVERED_BYTES) {
+            keptFrom.merge(sent.lane(), sent.fromOffset(), Math::min);
+          }
+        });
     world.runFor(Duration.ofSeconds(15));
     Host lost = Collections.max(cluster.hosts(), comparingLong(host -> host.disk().usedBytes()));
     List<FakeDisk> disks =

@@ -220,7 +220,8 @@ final class BindingJudge {
     certain.sort(Comparator.comparingLong(Window::untilNs));
     demanded = certain.size();
     List<Verdict> left = new ArrayList<>(verdicts);
-    left.removeIf(verdict -> !verdict.isViolation() && !(verdict.timeNs() >= datesInDoubtNs && doubtsTheDate(verdict)));
+    left.removeIf(verdict ->
+        !verdict.isViolation() && !(verdict.timeNs() >= datesInDoubtNs && doubtsTheDate(verdict)));
     left.sort(Comparator.comparingLong(Verdict::timeNs));
     for (Window window : certain) {
       boolean held = window.untilNs() >= touchedFromNs;

@@ -147,8 +147,8 @@ final class TrueTrace {
   }
 
   /**
-   * A post that has waited may be accepted and partly late. The record of that has only keys, so the
-   * witness suspects even an event whose {@code if} does not hold, and only so shows its stamp.
+   * A post that has waited may be accepted and partly late. The record of that has only keys, so
+   * the witness suspects even an event whose {@code if} does not hold, and only so shows its stamp.
    */
   private boolean tellsOfIgnoredWaiter(Verdict verdict, RuleSet file) {
     if (!verdict.suspect()
