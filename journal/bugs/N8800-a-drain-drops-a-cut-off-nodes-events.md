@@ -13,6 +13,8 @@ Drains of both holders would have lost the events with no damage at all.
 
 **Test.** `KeptEventsTest.aNodeThatIsBrieflyCutOffInItsDrainStillHandsItsEventsOn` and the seed failed before.
 
+The fix broke four old seeds, such as 8000000192. The simulator's backtest asked every member for its files, and a dead node was now still one. The real route names such a node and goes on. The simulator now demands that it has left within 20 s.
+
 **Cost.** Where events are kept, the drain of a node that has just died takes up to 15 s longer.
 
 **Left.** A new leader takes a node that was already down for lost. That is the drain of a node that is down, which gives up its disk as the manual says.

@@ -28,6 +28,9 @@ import java.util.Set;
 public final class BacktestJudge {
   private static final Duration PATIENCE = Duration.ofSeconds(4);
 
+  /** A drain waits 15 s for the kept events of a node that has been marked as down. */
+  private static final Duration LOST_NODES_LEAVE_WITHIN = Duration.ofSeconds(20);
+
   /** A backtest with holes misses failures, and doubts more. It must still report nothing false. */
   private static final Set<Invariant> BROKEN_BY_HOLES =
       Set.of(
@@ -72,6 +75,9 @@ public final class BacktestJudge {
         .runUntil(
             () -> cluster.hosts().stream().noneMatch(host -> host.disk().hasSlowOperations()),
             Duration.ofMinutes(3));
+    Invariant.PROGRESS.require(
+        cluster.world().runUntil(this::areAllMembersRunning, LOST_NODES_LEAVE_WITHIN),
+        () -> "a node that is gone for good has not left: " + cluster.map().members());
     KeptCatalog catalog = catalog();
     List<Playback.Stretch> kept = playback(catalog).play(0, catalog.nowNs(), _ -> false, List.of());
     boolean isWhole =
@@ -119,6 +125,11 @@ public final class BacktestJudge {
                   .formatted(
                       isWhole ? "without" : "with", broken.invariant(), broken.getMessage()));
     }
+  }
+
+  private boolean areAllMembersRunning() {
+    return cluster.map().members().stream()
+        .allMatch(member -> cluster.world().host(member.id()).running());
   }
 
   private KeptCatalog catalog() {
