@@ -5,7 +5,7 @@ Their finds have files in [bugs](bugs/README.md). **The fixes of endings, of the
 
 | Lead | Seen |
 |---|---|
-| A node that goes back to 0.4.0 keeps its tiles on disk, until it is upgraded again or the shard moves | Once |
+| A node that goes back to 0.4.0 keeps its tiles on disk | Once. It is [N8806](bugs/N8806-going-back-leaves-tiles.md) |
 | A lost node's copies are rebuilt on survivors that lack the memory, which could cost a rule its instances. See [the run](ten-minutes-of-backlog.md#what-it-showed) | Once, with no rule suspended |
 | Two scenarios of the record check under a backlog, with a kill and with an outage, failed. Lists lacked instances, which fits the first page's `as_of`. The second also had 53 needless `inconclusive` verdicts, mostly `late`. The other seven were not run | Once each, at a load of over 50 |
 | `can-stop --wait` rightly said no for 100 s, as the twin lost ground. So its script could not finish | The same |
@@ -49,8 +49,6 @@ Five more models tested on real processes, on crowded cores. These leads of thei
 | Under a gap with no keys, a violation at a later step than the true one lacked the reason "perhaps earlier" | Also in 0.4.0 |
 | An edit is refused without `--fresh` if a message newly shows a looked-up field, or a field gets an `as`. One to a wholly different parameter is taken, and inherits nothing | Once each |
 | A snapshot inside a crowd forgets `RuleLookups.hasHandedOver`, so the hand-over may be repeated with later origins | By reading |
-| A late first line of a new `app.N.log` beside `app.log` is passed over, and withdraws nothing (`isOld` in `RepeatedLines`) | By reading |
-| PagerDuty's 100 open alerts include those of rules that never resolve, so an old destination gets [N8604](bugs/N8604-three-rules-get-fewer-pages.md) back | By reading |
 
 None of them tried these:
 
@@ -80,13 +78,12 @@ It is fixed, as [N8722](bugs/N8722-an-empty-fetch-counted-as-a-loss.md).
 
 ### 5. Smaller ones
 
+Two were true, and are fixed as [N8801](bugs/N8801-a-restored-lane-gives-up-what-a-silent-copy-has.md) and [N8802](bugs/N8802-a-lost-first-event-ends-a-past.md).
+
 | Lead | Cause | How sure | Fix |
 |---|---|---|---|
-| A restored lane gives up entries, with a gap, that its other disk has (N8251). It takes a pause of that node during the replay | `Failover.mayEndEarly` counts 100 ticks without an entry, whether or not the other node answers | Likely, and narrow | Count only the ticks in which it answers |
-| A rule's past may end at a first event that a failover then loses (N8500). The post had no 200, and is not retried | `ChangeMarks` reports first events from the draft | Unsure | Report once that draft is committed |
 | A late `clock` gap makes suspects of violations that no time or order could spare (N8551) | | Shown | Fixed, as [N8902](bugs/N8902-wrong-times-that-withdrew-nothing.md) |
 | Each post without times copies a map of up to 64 types at its node, and again at its lane (N951). Each keyed post logs one more note (N664) | `LastPosts.and`, and `PostIntake.giverOf` | The copy takes 0.1 to 1.6 µs. The note's cost is not measured | None |
-| The agent reads all the zeros at a log's end at each look, if they are written and no hole (N8613) | `WrittenPart.endIn` remembers nothing of such a file | The same | Read past the last end only when the file's length or time changes, and now and then |
 
 ### Held, or read with no lead
 

@@ -20,6 +20,8 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A partition with a window of 5 offsets, and a stated delay of 2 s. */
 class PartitionIdsTest {
@@ -136,11 +138,96 @@ class PartitionIdsTest {
     write(0, 4, this::event);
     ids = newIds();
     assertThat(ids.beginRecall("", 4)).isZero();
-    ids.missRecords();
+    ids.missRecords(3);
     reader.readOrWait(written.getLast(), ids);
     ids.endRecall((_, _) -> {});
 
     assertThat(write(2, 5, this::event)).containsExactly(BEYOND_WINDOW, REPEAT, NONE);
+  }
+
+  /** Compaction drops a record once its repeat is written, and retention drops all. */
+  @ParameterizedTest
+  @CsvSource({"0, 4", "1, 4", "1, 2", "1, -1", "0, -1"})
+  void soDoTheLastOnes(int kept, int notedAt) {
+    String note = "";
+    for (int n = 0; n < 4; n++) {
+      write(n, n + 1, this::event);
+      note = n + 1 == notedAt ? ids.noteForSuccessor(notedAt) : note;
+    }
+    takeOverWithout(note, kept, 4);
+
+    assertThat(write(1, 4, this::event)).containsOnly(BEYOND_WINDOW);
+    assertThat(write(60_001, 60_003, this::event)).containsOnly(NONE);
+    assertThat(write(4, 5, this::event)).containsOnly(notedAt == 4 ? NONE : BEYOND_WINDOW);
+  }
+
+  @Test
+  void andThoseThatTheStartOfTheirReplayFollows() {
+    write(0, 4, this::event);
+    write(0, 1, this::event);
+    takeOverWithout(ids.noteForSuccessor(5), 0, 4);
+
+    assertThat(write(1, 5, this::event))
+        .containsExactly(BEYOND_WINDOW, BEYOND_WINDOW, BEYOND_WINDOW, NONE);
+  }
+
+  @Test
+  void butNotRecordsThatWereReadAheadOfTheCluster() {
+    write(0, 3, this::event);
+    var _ = ids.noteForSuccessor(1);
+    write(3, 5, this::event);
+    String note = ids.noteForSuccessor(3);
+    written.subList(3, 5).clear();
+    takeOverWithout(note, 1, 2);
+
+    assertThat(write(3, 5, this::event)).containsOnly(NONE);
+  }
+
+  @Test
+  void norDoesATransactionsMarkerAfterTheNotePassForALoss() {
+    write(0, 2, this::event);
+    String note = ids.noteForSuccessor(2);
+    write(2, 3, this::event);
+    read("{}");
+    takeOverWithout(note, 0, 1);
+
+    assertThat(write(3, 5, this::event)).containsOnly(NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, false", "3, true"})
+  void aTopicThatHasGrownMayRepeatAnotherPartitionsRecords(int partitions, boolean wasSeen) {
+    ids.allowForGrowth("", 2, 0);
+    String note = wasSeen ? "" : ids.noteForSuccessor(0);
+    long foundNs = wasSeen ? nowMs * 1_000_000 : 0;
+    for (int relay = 0; relay < 2; relay++, foundNs = 0, nowMs += 10) {
+      ids = newIds();
+      ids.allowForGrowth(note, partitions, foundNs);
+
+      assertThat(write(0, 2, this::event)).containsOnly(partitions > 2 ? BEYOND_WINDOW : NONE);
+      assertThat(write(60_001, 60_003, this::event)).containsOnly(NONE);
+      note = ids.noteForSuccessor(written.size());
+    }
+  }
+
+  /** Kafka has dropped some offsets. An empty object stands for a transaction's marker. */
+  private void takeOverWithout(String note, long dropped, long droppedUntil) {
+    long end = written.size();
+    ids = newIds();
+    RecalledHoles holes =
+        new RecalledHoles(
+            ids,
+            ids.beginRecall(note, end),
+            (from, until) -> from >= droppedUntil || until <= dropped);
+    for (ConsumerRecord<byte[], byte[]> record : written) {
+      if ((record.offset() < dropped || record.offset() >= droppedUntil)
+          && record.value().length > 2) {
+        holes.passTo(record.offset(), end);
+        reader.readOrWait(record, ids);
+      }
+    }
+    holes.passTo(end, end);
+    ids.endRecall((_, _) -> {});
   }
 
   private void takeOver(String note) {
