@@ -109,6 +109,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [cheap-loss](cheap-loss.md): Making loss cheap
 - [one-judge](one-judge.md): One judge of doubt
 - [loading-instances](loading-instances.md): Less doubt on an ordinary day
+- [times-as-ranges](times-as-ranges.md): Times and durations as ranges
 - [untried-races](untried-races.md): Races that need no replay
 
 ## Verdicts and alerts

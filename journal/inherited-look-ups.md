@@ -33,7 +33,7 @@ An inherited origin lies in the new text's past, which is a gap. So a failure th
 - One pass over the table at the edit, in one turn, as each checkpoint makes. Not timed. Both texts hold the table until the old one retires, which now need not wait for the look-up's duration.
 - The new text waits for a silent source that only the old one uses, if that was silent at the edit.
 - An edit that adds a look-up, takes another field or changes an origin's `if` needs `--fresh` or a new name.
-- A twin of 0.4.0 inherits nothing, so during an upgrade the two may report different suspects after such an edit.
+- A twin of 0.4.0 inherits nothing, so [such an edit is refused](bugs/N8956-an-edit-during-a-roll-loses-look-ups.md) while a node runs it.
 
 It removed the windows' following of such keys, and the time on which each joined event rested.
 

@@ -946,3 +946,12 @@ read only by its author.
 | [N8804](N8804-the-oracle-lacked-an-ignored-late-event.md) | fixed | the oracle lacked a partly late event whose `if` does not hold |
 | [N8805](N8805-the-oracle-demanded-a-trim-inside-a-delivery.md) | fixed | the oracle demanded a trim inside a delivery |
 | [N8806](N8806-going-back-leaves-tiles.md) | open | a node that goes back to 0.4.0 keeps its tiles |
+| [N8950](N8950-a-band-within-the-bounds.md) | fixed | a guard with a narrow band for `time` gave false violations |
+| [N8951](N8951-a-stored-duration-was-exact.md) | fixed | stored durations, and timers' guards on `time`, were taken as exact |
+| [N8952](N8952-a-drop-steered-at-its-stamp.md) | fixed | a guard on `time` steered a dropped event by its stamp alone |
+| [N8953](N8953-a-window-reader-after-the-failure.md) | fixed | a window's reader that followed a failure in its source kept its stamped sum in other orders |
+| [N8954](N8954-a-race-across-a-change-of-rules.md) | fixed | a racer that was stamped after a change of rules could not spare a failure before it |
+| [N8955](N8955-a-like-racer-takes-the-steering-step.md) | fixed | a like racer with a wider bound could have taken a step that `time` steers |
+| [N8956](N8956-an-edit-during-a-roll-loses-look-ups.md) | fixed | an edit during a roll from 0.4.0 lost what there was to look up, and failures had no verdict |
+| [N8957](N8957-a-renamed-look-up-field-needed-fresh.md) | fixed | an edit that gave a looked-up field another name was refused without `--fresh` |
+| [N8958](N8958-an-unknown-total-multiplied-scenarios.md) | fixed | a busy sum that can end its instance took up to 200 steps an event |

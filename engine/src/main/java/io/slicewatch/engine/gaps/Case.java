@@ -520,19 +520,19 @@ final class Case {
     return level < 0 ? Outcome.NOTHING : attempt(step, level, true);
   }
 
-  /** The search for races weighs guards against the clocks only for the steps of the rows. */
   private Outcome attempt(Step step, int level, boolean isAccepted) {
     List<Move> inRows = moves(step, base, level);
     boolean wasAstray = !drops.isEmpty() && isAstray();
-    long errorNs = shape.readsTime && (wasAstray || !isAccepted) ? stepErrors.errorNs() : 0;
-    boolean isSame = errorNs == 0 && Arrays.equals(base, 0, level + 1, possible, 0, level + 1);
+    boolean isUnlike = shape.readsTime && (wasAstray || !isAccepted);
+    boolean isSame = !isUnlike && Arrays.equals(base, 0, level + 1, possible, 0, level + 1);
     return new Outcome(
         inRows.getFirst(),
-        isSame ? inRows : moves(errorNs == 0 ? step : step.withError(errorNs), possible, level),
+        isSame ? inRows : moves(isUnlike ? step.unlikeTheRows() : step, possible, level),
         wasAstray);
   }
 
-  List<Move> moves(Step step, Belief[] chain, int level) {
+  List<Move> moves(Step stamped, Belief[] chain, int level) {
+    Step step = stamped.withError(stepErrors.errorNs());
     List<Move> moves = new ArrayList<>(4);
     long timeNs = step.timeNs().low();
     for (World world :

@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param trigger the event's trigger, or {@link #TIMER}
  * @param fields those that are known
  * @param errorNs how far guards may find its time, and each stored one, to be off
+ * @param isTheRows whether plain worlds take it as the rows do, so that races weigh it for those
  */
-record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeNs, Count count, long errorNs) {
+record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeNs, Count count, long errorNs, boolean isTheRows) {
   static final int TIMER = -1;
 
   /** How many such steps one stands for. */
@@ -33,7 +34,7 @@ record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeN
   }
 
   Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeNs, Count count) {
-    this(shape, trigger, fields, timeNs, count, 0);
+    this(shape, trigger, fields, timeNs, count, 0, true);
   }
 
   /** An event of which only the time is known. */
@@ -61,7 +62,14 @@ record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeN
   }
 
   Step withError(long worstNs) {
-    return new Step(shape, trigger, fields, timeNs, count, worstNs);
+    return worstNs == 0 || !shape.readsTime
+        ? this
+        : new Step(shape, trigger, fields, timeNs, count, worstNs, isTheRows);
+  }
+
+  /** This step, as a dropped event or one that drops have led astray. */
+  Step unlikeTheRows() {
+    return new Step(shape, trigger, fields, timeNs, count, errorNs, false);
   }
 
   /**
@@ -149,11 +157,12 @@ record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeN
     Line[] lines = shape.lines(trigger, state);
     IntervalEvaluator intervalEvaluator = new IntervalEvaluator(timeNs);
     Facts untaken = new Facts(world.variables(), fields);
+    boolean weighsClocks = errorNs > 0 && !(isTheRows && world.isPlain());
     for (int i = 0; i < lines.length && untaken != null; i++) {
       Expr guard = lines[i].source().guard();
       Branches branches =
           guard == null ? new Branches(untaken, null) : intervalEvaluator.test(guard, untaken);
-      if (guard != null && branches.isDecided() && isTooCloseToCall(guard, untaken)) {
+      if (guard != null && weighsClocks && branches.isDecided() && isTooCloseToCall(guard, untaken)) {
         branches = new Branches(untaken, untaken);
       }
       Facts facts = branches.ifTrue();
@@ -181,7 +190,7 @@ record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeN
 
   /** Whether the errors of clocks may decide a guard. That of a measure is not known here. */
   private boolean isTooCloseToCall(Expr guard, Facts stamped) {
-    if (errorNs == 0 || !shape.clock.hasWrittenTest(guard)) {
+    if (!shape.clock.hasWrittenTest(guard)) {
       return false;
     }
     Value[] variables = stamped.variables().clone();

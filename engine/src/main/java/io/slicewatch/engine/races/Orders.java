@@ -103,6 +103,7 @@ final class Orders {
   private List<Scenario> fewer(List<Scenario> scenarios) {
     List<Scenario> vaguer =
         scenarios.size() > MOST_BESIDE_AN_OPEN_TIMER ? likeOpenTimers(scenarios) : scenarios;
+    vaguer = steps.rule.levels().length == 1 ? withoutCovered(vaguer) : vaguer;
     if (vaguer.size() > mostScenarios) {
       vaguer = blurred(vaguer, InstanceState::withoutVariables);
     }
@@ -110,6 +111,21 @@ final class Orders {
       vaguer = blurred(vaguer, InstanceState::withOpenTimer);
     }
     return vaguer;
+  }
+
+  /**
+   * Joins each scenario to one that differs only in not knowing its variables. An unknown total may
+   * end its instance at any event, and each of those would start a known total of its own.
+   */
+  private static List<Scenario> withoutCovered(List<Scenario> scenarios) {
+    List<Scenario> unknown =
+        scenarios.stream().filter(each -> each.own().variables() == null).toList();
+    UnaryOperator<Scenario> joining =
+        each -> {
+          Scenario vague = each.with(each.top(), each.own().withoutVariables());
+          return unknown.stream().anyMatch(vague::resembles) ? vague : each;
+        };
+    return unknown.isEmpty() ? scenarios : ScenarioSet.map(scenarios, joining);
   }
 
   /** Forgets when a state's timer fires, at each level where that is not known in some order. */

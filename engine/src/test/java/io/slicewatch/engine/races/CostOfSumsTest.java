@@ -11,6 +11,7 @@ import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +94,35 @@ final class CostOfSumsTest {
     assertThat(run.steps).isLessThan(20 * SUMS);
   }
 
+  /** The first race is too large to try, so the total is unknown, and each sum may end it. */
+  @Test
+  void aSumThatEndsAnUnknownTotalTakesAFewStepsToo() {
+    String rule =
+        """
+        event pay(k: key, n: int)
+        rule r per k {
+          var total: int = 0
+          state start { on pay if n >= 1000 fail "large"  on pay set total = n -> active }
+          state active {
+            on pay if total + n > 90000000 fail "over" -> done
+            on pay set total = total + n -> active
+            after 1m -> done
+          }
+        }
+        """;
+
+    Random random = new Random(1);
+    List<Stamped> events = new ArrayList<>();
+    for (long afterNs = 0; events.size() < SUMS; afterNs += 1 + (long) (666_000 * random.nextExponential())) {
+      events.add(pay("shop" + random.nextInt(4), afterNs, 1 + random.nextInt(999), 1));
+    }
+
+    Run run = run(rule, events);
+
+    assertThat(run.verdicts).isEmpty();
+    assertThat(run.steps).isLessThan(45 * SUMS);
+  }
+
   private static long payment(int index) {
     return 1 + 37L * index % 99;
   }
@@ -111,11 +141,18 @@ final class CostOfSumsTest {
                 failingLine, failingLine.endsWith("over") ? "state over { after 1d -> done }" : "");
     List<Stamped> events = new ArrayList<>();
     for (int i = 0; i < SUMS; i++) {
-      Map<String, Object> fields = Map.of("k", "k", "n", amount.applyAsLong(i));
-      TraceEvent event =
-          TraceEvent.of("pay", "shop" + i % 2, RandomCase.START_NS + 10_000L * i, fields);
-      events.add(new Stamped(event, errorsMs[i % 2] * MS, errorsMs[i % 2] * MS, Tags.NONE));
+      events.add(pay("shop" + i % 2, 10_000L * i, amount.applyAsLong(i), errorsMs[i % 2]));
     }
+    return run(rule, events);
+  }
+
+  private static Stamped pay(String source, long afterNs, long amount, int errorMs) {
+    TraceEvent event =
+        TraceEvent.of("pay", source, RandomCase.START_NS + afterNs, Map.of("k", "k", "n", amount));
+    return new Stamped(event, errorMs * MS, errorMs * MS, Tags.NONE);
+  }
+
+  private static Run run(String rule, List<Stamped> events) {
     RacingShards shards =
         new RacingShards(
             Program.of(RuleSet.compile(rule)), events, RandomCase.START_NS + 5000L * MS, SUMS);

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.engine.Fleet;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Tags;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Events with unlike bounds come about a second apart, or race, and one may be dropped. Wherever
+ * Events with unlike bounds come about a second apart, or race, and one may be dropped or hidden by a gap. Wherever
  * in its bound each truly was, there must be as many failures as violations. Restarts and short
  * entries must change no verdict.
  */
@@ -37,6 +40,7 @@ final class MeasuredTimesPropertyTest {
         "state s { on a if p > 0 and abs(time - p - 1s) > 20ms set p = time fail \"x\" on a set p = time on b -> done }",
         "state s { on a if time - p < 980ms set p = time fail \"x\" on a if p > 0 and time - p > 1020ms set p = time fail \"x\" on a set p = time }",
         "state s { on a if time - p < 300ms fail \"x\" on a if time - p > 1s set p = time on b set p = time }",
+        "state s { on a set p = time -> t } state t { on a if time - p > 1s fail \"x\" on a -> done on b -> done }",
         "state s { on a set q = p, p = time on b if q > 0 and p - q > 1s fail \"x\" }",
         "state s { on a set p = time -> t } state t { on a set q = time - p, p = time on b if q > 1s fail \"x\" }",
         "state s { on a set p = time -> t } state t { on a or b if q > 2s fail \"x\" -> done on a set q = q + (time - p), p = time on b set p = time }",
@@ -67,21 +71,29 @@ final class MeasuredTimesPropertyTest {
             .toList();
     Stamped unlucky = events.get(random.nextInt(EVENTS));
     Map<Stamped, Long> droppedNs = seed % 3 == 0 ? Map.of(unlucky, unlucky.timeNs()) : Map.of();
+    Gap gap = new Gap(1, "gone", List.of("a", "b"), at(100), Gap.Reason.DIED);
+    List<GapNotice> gaps =
+        seed % 3 == 1 ? List.of(new GapNotice.Stretch(at(100), gap, at(200))) : List.of();
     List<Verdict> verdicts =
         new RacingShards(program, events, END_NS, EVENTS)
-            .withGaps(droppedNs, List.of())
+            .withGaps(droppedNs, gaps)
             .whole()
             .verdicts;
     RacingShards shaken =
         new RacingShards(program, events, END_NS, 1)
-            .withGaps(droppedNs, List.of())
+            .withGaps(droppedNs, gaps)
             .shaken(random, 300L * MS);
     assertThat(Fleet.json(shaken.verdicts))
         .as("seed %d", seed)
         .hasSameElementsAs(Fleet.json(verdicts));
     long violations = verdicts.stream().filter(Verdict::isViolation).count();
     for (int i = 0; violations > 0 && i < TRUTHS; i++) {
-      List<TraceEvent> truth = events.stream().map(each -> somewhereIn(each, random)).toList();
+      List<TraceEvent> truth = new ArrayList<>();
+      for (int hidden = gaps.isEmpty() ? 0 : random.nextInt(3); hidden > 0; hidden--) {
+        String type = random.nextBoolean() ? "a" : "b";
+        truth.add(TraceEvent.of(type, "gone", at(200 - 50L * hidden), Map.of("k", "k")));
+      }
+      events.forEach(each -> truth.add(somewhereIn(each, random)));
       assertThat(Interpreter.check(rules, TraceEvent.inTraceOrder(truth), END_NS))
           .as("seed %d: %s without %s gave %s, and truly %s", seed, events, droppedNs.keySet(), verdicts, truth)
           .filteredOn(Finding::isViolation)

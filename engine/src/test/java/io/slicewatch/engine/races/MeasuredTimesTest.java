@@ -154,6 +154,25 @@ final class MeasuredTimesTest extends StampedScenarios {
         .containsExactly(kind + " 6000");
   }
 
+  /** With one more toggle in the gap, the last is measured from the second, and not the first. */
+  @ParameterizedTest
+  @CsvSource({"3535, suspect", "3900, violation"})
+  void andSoMayOneThatMeetsWhatAGapLeft(int lastMs, String kind) {
+    gap("toggle", 100, 200);
+    emit(2000, 50, "a", "toggle");
+    emit(3000, 50, "a", "toggle");
+    emit(lastMs, 50, "a", "toggle");
+
+    assertThat(failures("""
+        event toggle(k: key)
+        rule r per k {
+          var t: int = 0
+          state start { on toggle set t = time -> lit }
+          state lit { on toggle if time - t > 500ms fail "x"  on toggle -> done }
+        }
+        """)).last().isEqualTo(kind + " " + lastMs);
+  }
+
   @Test
   void nothingIsKeptOnceTheInstanceHasEndedOrForADurationThatIsOnlyShown() {
     String set = "took = time - since";

@@ -36,12 +36,10 @@ public final class ClockUse {
     this.rule = rule;
     List<Transition> lines =
         rule.states().stream().flatMap(state -> state.transitions().stream()).toList();
-    if (rule.outline() == null) {
-      List<Transition.Assignment> sets =
-          lines.stream().flatMap(line -> line.assignments().stream()).toList();
-      spread(sets, inexact, set -> isInexact(set.value()));
-      spread(sets, measures, set -> isInexact(set.value()) && !isInstant(set));
-    }
+    List<Transition.Assignment> sets =
+        lines.stream().flatMap(line -> line.assignments().stream()).distinct().toList();
+    spread(sets, inexact, set -> isInexact(set.value()));
+    spread(sets, measures, set -> isInexact(set.value()) && !isInstant(set));
     this.needsFollowing =
         lines.stream().anyMatch(line -> readsAny(line.guard(), this::isMeasure))
             || rule.states().stream().anyMatch(this::timerNeedsRanges);
@@ -169,7 +167,7 @@ public final class ClockUse {
     return readsAny(expr, part -> part instanceof Expr.Time || isStored(part));
   }
 
-  /** The instants and the measures. Those of a one-line form are left out. */
+  /** The instants and the measures. */
   public int[] inexactVariables() {
     return inexact.stream().toArray();
   }
