@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -133,9 +132,6 @@ final class Brokers implements AutoCloseable {
   /** Under the second that {@link PartitionProgress} takes for an outage. */
   private static final int PING_MS = 700;
 
-  /** Several times this is under that second too. */
-  private static final Executor SOON = CompletableFuture.delayedExecutor(150, MILLISECONDS);
-
   private final Admin admin;
 
   /**
@@ -143,6 +139,12 @@ final class Brokers implements AutoCloseable {
    * always is. On a client that asks nothing else, the one that answered last is idle too.
    */
   private final Admin describer;
+
+  private final SharedQuestions<Topic> descriptions =
+      new SharedQuestions<>(
+          this::askToDescribe,
+          waitNs -> CompletableFuture.delayedExecutor(waitNs, NANOSECONDS, Thread::startVirtualThread),
+          System::nanoTime);
 
   private final OffsetAudit audit;
   private final RareWarning lacksRight = new RareWarning(LOG);
@@ -176,31 +178,16 @@ final class Brokers implements AutoCloseable {
 
   /** Asks for topics together. Each has its own answer. */
   Map<String, CompletableFuture<Topic>> describe(Set<String> topics) {
-    Map<String, CompletableFuture<Topic>> answers =
-        topics.stream().collect(Collectors.toMap(each -> each, _ -> new CompletableFuture<>()));
-    askUntilAnswered(answers);
-    return answers;
+    return descriptions.about(topics);
   }
 
-  /** The client cannot be told whom to ask, but it picks no broker that owes it an answer. */
-  private void askUntilAnswered(Map<String, CompletableFuture<Topic>> answers) {
-    if (answers.values().stream().allMatch(CompletableFuture::isDone)) {
-      return;
-    }
+  private Map<String, CompletableFuture<Topic>> askToDescribe(Set<String> topics) {
+    Map<String, CompletableFuture<Topic>> answers = new HashMap<>();
     describer
-        .describeTopics(answers.keySet())
+        .describeTopics(topics)
         .topicNameValues()
-        .forEach((name, asked) -> {
-          CompletableFuture<Topic> answer = requireNonNull(answers.get(name));
-          var _ =
-              asked.whenComplete((found, failure) -> {
-                var _ =
-                    failure == null
-                        ? answer.complete(Topic.of(found))
-                        : answer.completeExceptionally(failure);
-              });
-        });
-    SOON.execute(() -> askUntilAnswered(answers));
+        .forEach((name, asked) -> answers.put(name, of(asked).thenApply(Topic::of)));
+    return answers;
   }
 
   /** Whether a broker answers promptly. That takes no rights, and every version can be asked. */

@@ -1,5 +1,10 @@
 package io.slicewatch.feeds.kafka;
 
+import java.util.Queue;
+import java.util.LinkedHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +44,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
  */
 final class OffsetAudit implements AutoCloseable {
   private static final int FETCH_BYTES = 1 << 20;
+  private static final int ANSWER_BYTES = 8 << 20;
   private static final int PATIENCE_MS = 5000;
 
   /** For a broker that gives its topics no IDs. */
@@ -85,7 +91,15 @@ final class OffsetAudit implements AutoCloseable {
         || (count != null && count == batch.nextOffset() - batch.baseOffset());
   }
 
+  private record Question(
+      Uuid topic,
+      TopicPartition partition,
+      long offset,
+      CompletableFuture<Iterable<? extends RecordBatch>> answer) {}
+
+  /** Questions that wait share a request, or a look would take a round trip for each partition. */
   private final class Link {
+    private final Queue<Question> waiting = new ConcurrentLinkedQueue<>();
     private final ConsumerConfig config = configs.get();
     private final Metrics metrics = new Metrics();
     private final KafkaClient client =
@@ -107,35 +121,74 @@ final class OffsetAudit implements AutoCloseable {
             null);
 
     /** There are none if the offset is no longer stored. */
-    synchronized Iterable<? extends RecordBatch> batchesFrom(
+    Iterable<? extends RecordBatch> batchesFrom(
         Node leader, Uuid topic, TopicPartition partition, long offset) {
-      FetchRequest.Builder request =
-          FetchRequest.Builder.forConsumer(
-              topic.equals(Uuid.ZERO_UUID)
-                  ? LAST_VERSION_WITH_NAMES
-                  : ApiKeys.FETCH.latestVersion(),
-              0,
-              0,
-              Map.of(
-                  partition,
-                  new FetchRequest.PartitionData(
-                      topic, offset, -1, FETCH_BYTES, Optional.empty())));
-      FetchResponse answer = ask(leader, request);
-      answer.error().maybeThrow();
-      FetchResponseData.PartitionData part =
-          answer.data().responses().stream()
-              .flatMap(each -> each.partitions().stream())
-              .findFirst()
-              .orElseThrow(() -> new TimeoutException("broker " + leader.id() + " is throttling"));
+      Question question = new Question(topic, partition, offset, new CompletableFuture<>());
+      waiting.add(question);
+      Thread.startVirtualThread(() -> askAll(leader));
       try {
-        Errors.forCode(part.errorCode()).maybeThrow();
-        if (part.highWatermark() <= offset) {
-          // A new leader shows nothing past this until its followers have confirmed it.
-          throw new OffsetNotAvailableException(partition + " does not show " + offset + " yet");
+        return question.answer.join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : e;
+      }
+    }
+
+    private synchronized void askAll(Node leader) {
+      while (!waiting.isEmpty()) {
+        Map<TopicPartition, Question> some = new LinkedHashMap<>();
+        waiting.forEach(each -> some.putIfAbsent(each.partition, each));
+        List<Question> questions = List.copyOf(some.values());
+        try {
+          FetchResponse answer = ask(leader, requestFor(questions));
+          answer.error().maybeThrow();
+          questions.forEach(each -> settle(each, answer, each.equals(questions.getFirst())));
+        } catch (RuntimeException | Error failure) {
+          questions.forEach(each -> each.answer.completeExceptionally(failure));
         }
-        return FetchResponse.recordsOrFail(part).batches();
+        waiting.removeIf(each -> each.answer.isDone());
+      }
+    }
+
+    private static FetchRequest.Builder requestFor(List<Question> questions) {
+      Map<TopicPartition, FetchRequest.PartitionData> parts = new LinkedHashMap<>();
+      for (Question each : questions) {
+        parts.put(
+            each.partition,
+            new FetchRequest.PartitionData(each.topic, each.offset, -1, FETCH_BYTES, Optional.empty()));
+      }
+      boolean hasIds = questions.stream().noneMatch(each -> each.topic.equals(Uuid.ZERO_UUID));
+      return FetchRequest.Builder.forConsumer(
+              hasIds ? ApiKeys.FETCH.latestVersion() : LAST_VERSION_WITH_NAMES, 0, 0, parts)
+          .setMaxBytes(ANSWER_BYTES);
+    }
+
+    /** Only a request's first partition is sure of room in the answer. Others may be asked again. */
+    private static void settle(Question question, FetchResponse answer, boolean isFirst) {
+      try {
+        FetchResponseData.PartitionData part =
+            answer.data().responses().stream()
+                .filter(each ->
+                    each.topicId().equals(Uuid.ZERO_UUID)
+                        ? each.topic().equals(question.partition.topic())
+                        : each.topicId().equals(question.topic))
+                .flatMap(each -> each.partitions().stream())
+                .filter(each -> each.partitionIndex() == question.partition.partition())
+                .findFirst()
+                .orElseThrow(() -> new TimeoutException("its broker is throttling"));
+        Errors.forCode(part.errorCode()).maybeThrow();
+        if (part.highWatermark() <= question.offset) {
+          // A new leader shows nothing past this until its followers have confirmed it.
+          throw new OffsetNotAvailableException(
+              question.partition + " does not show " + question.offset + " yet");
+        }
+        Iterable<? extends RecordBatch> batches = FetchResponse.recordsOrFail(part).batches();
+        if (isFirst || batches.iterator().hasNext()) {
+          question.answer.complete(batches);
+        }
       } catch (OffsetOutOfRangeException deleted) {
-        return List.of();
+        question.answer.complete(List.of());
+      } catch (RuntimeException failure) {
+        question.answer.completeExceptionally(failure);
       }
     }
 
