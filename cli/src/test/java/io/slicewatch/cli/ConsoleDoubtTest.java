@@ -4,53 +4,29 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import static java.util.stream.Collectors.joining;
 
 import com.microsoft.playwright.Locator;
-import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The console in a real browser says what it does not know. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class ConsoleDoubtTest {
-  private final Chromium chromium = new Chromium();
-  private final ScratchCluster scratch =
-      new ScratchCluster(2, LocalCluster.freePorts(2), "--source-wait=10m");
-  private final String node = scratch.cluster().endpoints().getFirst();
-  private final ClusterClient client = new ClusterClient(List.of(node), null);
-  private final Page page = chromium.newPage(1280, 860);
-
+class ConsoleDoubtTest extends ConsoleOnACluster {
   ConsoleDoubtTest() throws IOException {
+    super("--source-wait=10m");
     String rules = Files.readString(Path.of("../examples/tallyfin.rules"));
     client.applyRules(Map.of("tallyfin.rules", rules), false, false);
-  }
-
-  @AfterEach
-  void leave() {
-    page.unrouteAll();
-    page.navigate("about:blank");
-  }
-
-  @AfterAll
-  void stop() {
-    chromium.close();
-    scratch.close();
   }
 
   @Test
@@ -60,10 +36,10 @@ class ConsoleDoubtTest {
     assertThat(page.getByText("The rule has been judged up to"))
         .containsText(Pattern.compile("up to [-0-9]+ [:.0-9]+ UTC"));
 
-    post("{'event':'close','account':'followed'}");
+    emit("{'event':'close','account':'followed'}");
     assertThat(page.locator("main .pill")).hasText("closed");
 
-    post("{'event':'reopen','account':'followed','lost':true}");
+    emit("{'event':'reopen','account':'followed','lost':true}");
     assertThat(page.getByText("A gap may have changed this")).isVisible();
 
     open("rules?text=no_hold_on_closed_account");
@@ -72,9 +48,9 @@ class ConsoleDoubtTest {
 
   @Test
   void aSuspectShowsItsFailingLine() {
-    post("{'event':'hold','account':'a','hold':'short','amount':100}");
-    post("{'event':'release','hold':'short','lost':true}");
-    post("{'event':'capture','hold':'short','amount':500}");
+    emit("{'event':'hold','account':'a','hold':'short','amount':100}");
+    emit("{'event':'release','hold':'short','lost':true}");
+    emit("{'event':'capture','hold':'short','amount':500}");
 
     open("alerts?rule=capture_within_hold&verdict=suspect");
     page.getByLabel("Filter").fill("hold=short");
@@ -86,8 +62,8 @@ class ConsoleDoubtTest {
 
   @Test
   void aStepThatWasDroppedIsMarked() {
-    post("{'event':'close','account':'gone'}");
-    post("{'event':'hold','account':'gone','hold':'h','amount':1,'lost':true}");
+    emit("{'event':'close','account':'gone'}");
+    emit("{'event':'hold','account':'gone','hold':'h','amount':1,'lost':true}");
 
     open("alerts?rule=no_hold_on_closed_account&verdict=suspect&text=gone");
     page.locator("tbody a").click();
@@ -97,7 +73,7 @@ class ConsoleDoubtTest {
 
   @Test
   void aViolationThatFollowsADropMarksThatStepAlone() {
-    post(
+    emit(
         """
         {'event':'close','account':'shut','lost':true}
         {'event':'hold','account':'shut','hold':'on-shut','amount':1}
@@ -117,7 +93,7 @@ class ConsoleDoubtTest {
 
   @Test
   void lookUpByOneOfTwoKeysFindsADropAndClaimsNoMoreThanItKnows() {
-    post("{'event':'hold','account':'half','hold':'half','amount':1,'lost':true}");
+    emit("{'event':'hold','account':'half','hold':'half','amount':1,'lost':true}");
     String lookUp = "lookup?rule=holds_end_with_account&key=";
 
     open(lookUp + "hold%3Dhalf");
@@ -151,8 +127,8 @@ class ConsoleDoubtTest {
 
   @Test
   void goingBackFromAnAlertKeepsThePlaceAmongOlderRows() {
-    post("{'event':'close','account':'busy'}");
-    post(holdsOf("busy", 300));
+    emit("{'event':'close','account':'busy'}");
+    emit(holdsOf("busy", 300));
     open("alerts?rule=no_hold_on_closed_account&text=busy");
     assertThat(page.locator("tbody tr")).hasCount(200);
     page.getByText("Older").click();
@@ -174,12 +150,12 @@ class ConsoleDoubtTest {
   @Order(1)
   void anAlertThatPassedAStormIsListedAmongTheNewest() {
     String slow = "/v1/events?source=slow&incarnation=a&types=close&sequence=0";
-    post("{'event':'close','account':'stormy'}");
+    emit("{'event':'close','account':'stormy'}");
     String now = client.call("GET", "/v1/status", null).path("time").asString();
     new Described(node).post(slow + "&promise=" + now, "");
-    post("{'event':'hold','account':'stormy','hold':'again','amount':1}\n".repeat(2000));
-    post("{'event':'hold','account':'calm','hold':'after-the-storm','amount':1}");
-    post("{'event':'capture','hold':'after-the-storm','amount':2}");
+    emit("{'event':'hold','account':'stormy','hold':'again','amount':1}\n".repeat(2000));
+    emit("{'event':'hold','account':'calm','hold':'after-the-storm','amount':1}");
+    emit("{'event':'capture','hold':'after-the-storm','amount':2}");
     Locator passer = page.locator("tbody").getByText("after-the-storm");
     open("alerts");
     assertThat(passer).hasCount(1);
@@ -243,15 +219,5 @@ class ConsoleDoubtTest {
           change.accept(status);
           route.fulfill(new Route.FulfillOptions().setBody(status.toString()));
         });
-  }
-
-  private void open(String address) {
-    page.navigate("http://" + node + "/#/" + address);
-  }
-
-  private void post(String line) {
-    Described.Reply reply =
-        new Described(node).post("/v1/events?on_arrival=true", line.replace('\'', '"'));
-    Assertions.assertThat(reply.status()).as(reply.body()).isEqualTo(200);
   }
 }

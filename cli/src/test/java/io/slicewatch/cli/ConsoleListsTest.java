@@ -5,7 +5,6 @@ import static io.slicewatch.cli.Processes.eventually;
 import static java.util.Objects.requireNonNull;
 
 import com.microsoft.playwright.Locator;
-import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import java.io.IOException;
 import java.util.List;
@@ -14,19 +13,17 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 
 /** What the console and {@code inspect} say of endings and of long lists. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class ConsoleListsTest {
+class ConsoleListsTest extends ConsoleOnACluster {
   private static final String RULES =
       """
       event fault(pump: key) event mend(pump: key) event leak(pipe: key)
       rule pumps per pump { state s { on fault fail "stopped"  on mend resolve } }
       rule pipes per pipe { state s { on leak fail "wet" } }
+      event spill(tank: key)
+      rule tanks per tank { state s { on spill fail "spilt" } }
       event lent(reader: key, book: key, n: int) event back(book: key) event lost(book: key)
       rule loans per reader, book { expect lent followed by back within 1h }
       rule edited per book { expect lent followed by back within 1h }
@@ -35,30 +32,10 @@ class ConsoleListsTest {
                             state s { on lent set t = t * n  after 1h fail "late" -> done } }
       """;
 
-  private final Chromium chromium = new Chromium();
-  private final ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2));
-  private final List<String> nodes = scratch.cluster().endpoints();
-  private final Described api = new Described(nodes.getFirst());
-  private final ClusterClient client = new ClusterClient(nodes, null);
-  private final Page page = chromium.newPage(1280, 860);
-
   ConsoleListsTest() throws IOException {
     client.applyRules(Map.of("all.rules", RULES), false, false);
     emit(250, "{'event':'lent','reader':'ann','book':'b%d','n':4000000000}");
     eventually(() -> inspect("loans", "--all", "--json").size(), count -> count == 250);
-  }
-
-  @AfterEach
-  void leave() {
-    page.unrouteAll();
-    page.navigate("about:blank");
-    page.setViewportSize(1280, 860);
-  }
-
-  @AfterAll
-  void stop() {
-    chromium.close();
-    scratch.close();
   }
 
   @Test
@@ -72,6 +49,17 @@ class ConsoleListsTest {
     Processes.at(nodes, "alerts", "ack", id).outIfOk();
 
     assertThat(page.locator("tr[data-key='" + id + "']")).hasCount(0);
+  }
+
+  @Test
+  void aFewDigitsAreNotSoughtInIds() {
+    emit("{'event':'spill','tank':'t'}");
+    var found = eventually(() -> Processes.verdicts(client, "spilt"), all -> all.size() == 1);
+    String id = found.getFirst().path("id").asString();
+    String search = "/v1/verdicts/search?rule=tanks&text=";
+
+    Assertions.assertThat(api.get(search + id.substring(9, 13)).body()).doesNotContain(id);
+    Assertions.assertThat(api.get(search + id.substring(9, 17)).body()).contains(id);
   }
 
   @Test
@@ -181,16 +169,10 @@ class ConsoleListsTest {
     return Processes.at(nodes, all).outIfOk().lines().toList();
   }
 
-  private void open(String address) {
-    page.navigate("http://" + nodes.getFirst() + "/#/" + address);
-  }
-
   private void emit(int count, String line) {
-    String lines =
+    emit(
         IntStream.range(0, count)
-            .mapToObj(number -> line.replace('\'', '"').replace("%d", "" + number) + "\n")
-            .collect(Collectors.joining());
-    Described.Reply reply = api.post("/v1/events?on_arrival=true", lines);
-    Assertions.assertThat(reply.status()).as(reply.body()).isEqualTo(200);
+            .mapToObj(number -> line.replace("%d", "" + number) + "\n")
+            .collect(Collectors.joining()));
   }
 }

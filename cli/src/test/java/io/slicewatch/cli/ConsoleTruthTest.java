@@ -3,24 +3,18 @@ package io.slicewatch.cli;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static io.slicewatch.cli.Processes.eventually;
 
-import com.microsoft.playwright.Page;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.assertj.core.api.Assertions;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import tools.jackson.databind.JsonNode;
 
 /** What the console says of suspensions, mutes and withdrawals, in a real browser. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class ConsoleTruthTest {
+class ConsoleTruthTest extends ConsoleOnACluster {
   private static final String RULES =
       """
       event opened(id: key) event ring(id: key) event tick(id: key)
@@ -39,28 +33,9 @@ class ConsoleTruthTest {
       }
       """;
 
-  private final Chromium chromium = new Chromium();
-  private final ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2));
-  private final String node = scratch.cluster().endpoints().getFirst();
-  private final Described api = new Described(node);
-  private final ClusterClient client = new ClusterClient(List.of(node), null);
-  private final Page page = chromium.newPage(1280, 860);
-
   ConsoleTruthTest() throws IOException {
     String example = Files.readString(Path.of("../examples/tallyfin.rules"));
     client.applyRules(Map.of("tallyfin.rules", example, "more.rules", RULES), false, false);
-  }
-
-  @AfterEach
-  void leave() {
-    page.navigate("about:blank");
-    page.setViewportSize(1280, 860);
-  }
-
-  @AfterAll
-  void stop() {
-    chromium.close();
-    scratch.close();
   }
 
   @Test
@@ -240,18 +215,5 @@ class ConsoleTruthTest {
   private void openAlert(String filter) {
     open("alerts?rule=" + filter);
     page.locator(".verdicts tbody a").first().click();
-  }
-
-  private void open(String address) {
-    page.navigate("http://" + node + "/#/" + address);
-  }
-
-  private void emit(String lines) {
-    post("/v1/events?on_arrival=true", lines, 200);
-  }
-
-  private void post(String path, String body, int status) {
-    Described.Reply reply = api.post(path, body.replace('\'', '"'));
-    Assertions.assertThat(reply.status()).as(reply.body()).isEqualTo(status);
   }
 }

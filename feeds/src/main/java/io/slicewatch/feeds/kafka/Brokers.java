@@ -143,7 +143,8 @@ final class Brokers implements AutoCloseable {
   private final SharedQuestions<Topic> descriptions =
       new SharedQuestions<>(
           this::askToDescribe,
-          waitNs -> CompletableFuture.delayedExecutor(waitNs, NANOSECONDS, Thread::startVirtualThread),
+          waitNs ->
+              CompletableFuture.delayedExecutor(waitNs, NANOSECONDS, Thread::startVirtualThread),
           System::nanoTime);
 
   private final OffsetAudit audit;

@@ -1,15 +1,15 @@
 package io.slicewatch.feeds.kafka;
 
-import java.util.Queue;
-import java.util.LinkedHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
@@ -154,7 +154,8 @@ final class OffsetAudit implements AutoCloseable {
       for (Question each : questions) {
         parts.put(
             each.partition,
-            new FetchRequest.PartitionData(each.topic, each.offset, -1, FETCH_BYTES, Optional.empty()));
+            new FetchRequest.PartitionData(
+                each.topic, each.offset, -1, FETCH_BYTES, Optional.empty()));
       }
       boolean hasIds = questions.stream().noneMatch(each -> each.topic.equals(Uuid.ZERO_UUID));
       return FetchRequest.Builder.forConsumer(
@@ -162,7 +163,9 @@ final class OffsetAudit implements AutoCloseable {
           .setMaxBytes(ANSWER_BYTES);
     }
 
-    /** Only a request's first partition is sure of room in the answer. Others may be asked again. */
+    /**
+     * Only a request's first partition is sure of room in the answer. Others may be asked again.
+     */
     private static void settle(Question question, FetchResponse answer, boolean isFirst) {
       try {
         FetchResponseData.PartitionData part =

@@ -1,20 +1,20 @@
 package io.slicewatch.feeds.kafka;
 
-import java.util.HashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * answer to a question that was asked after its call.
  *
  * <p>Kafka's client cannot be told whom to ask, but it picks no broker that owes it an answer. So a
- * question that takes long is asked again, each time after a longer wait. The client serves one at a
- * time, so at a fixed pace they would queue without end for a broker that is only far away.
+ * question that takes long is asked again, each time after a longer wait. The client serves one at
+ * a time, so at a fixed pace they would queue without end for a broker that is only far away.
  */
 final class SharedQuestions<T> {
   /** Several times this is under the second that {@link PartitionProgress} takes for an outage. */

@@ -1,14 +1,5 @@
 package io.slicewatch.feeds.kafka;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.apache.kafka.common.requests.FetchRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,8 +10,15 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -31,10 +29,12 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
@@ -76,7 +76,8 @@ class OffsetAuditTest {
     Function<FetchRequest, FetchResponseData> broker =
         request -> {
           while (requests.get() == 0
-              && callers.stream().filter(each -> each.getState() == Thread.State.WAITING).count() < 50) {
+              && callers.stream().filter(each -> each.getState() == Thread.State.WAITING).count()
+                  < 50) {
             Thread.yield();
           }
           requests.incrementAndGet();
@@ -162,7 +163,10 @@ class OffsetAuditTest {
                 RequestUtils.serialize(
                     header.data(),
                     header.headerVersion(),
-                    asked.apiKey() == ApiKeys.FETCH ? answer.apply(FetchRequest.parse(new ByteBufferAccessor(request), asked.apiVersion())) : versions,
+                    asked.apiKey() == ApiKeys.FETCH
+                        ? answer.apply(
+                            FetchRequest.parse(new ByteBufferAccessor(request), asked.apiVersion()))
+                        : versions,
                     asked.apiVersion()));
         out.writeInt(bytes.length);
         out.write(bytes);

@@ -1,7 +1,10 @@
 package io.slicewatch.server.api;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 
 /**
@@ -17,6 +20,9 @@ final class NewestFirst {
   }
 
   private static final int PAGE_BYTES = 4 << 20;
+
+  /** A page takes several times its size, and any number of requests may search at once. */
+  private static final Semaphore PAGES = new Semaphore(2, true);
 
   /** How many entries of the log are searched first. Each further stretch is twice as long. */
   private static final long FIRST_STRETCH = 64;
@@ -48,12 +54,28 @@ final class NewestFirst {
         cursor = from;
         nextStretch *= 2;
       }
-      VerdictMessage.Page page = log.read(VerdictMessage.Read.inOrder(cursor, PAGE_BYTES, 0));
-      if (page.batches().stream().anyMatch(test)) {
-        return Result.FOUND;
+      if (!takeTurn(patience.toNanos() - (System.nanoTime() - startNanos))) {
+        return Result.UNFINISHED;
       }
-      cursor = Math.max(cursor, page.next());
+      try {
+        VerdictMessage.Page page = log.read(VerdictMessage.Read.inOrder(cursor, PAGE_BYTES, 0));
+        if (page.batches().stream().anyMatch(test)) {
+          return Result.FOUND;
+        }
+        cursor = Math.max(cursor, page.next());
+      } finally {
+        PAGES.release();
+      }
     } while (System.nanoTime() - startNanos < patience.toNanos());
     return Result.UNFINISHED;
+  }
+
+  private static boolean takeTurn(long patienceNs) {
+    try {
+      return PAGES.tryAcquire(patienceNs, NANOSECONDS);
+    } catch (InterruptedException stopping) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 }

@@ -36,6 +36,10 @@ final class VerdictSearch {
   private static final List<String> OTHER_KINDS = List.of("open", "resolution", "acknowledgement");
 
   private static final int MAX_LIMIT = 500;
+
+  /** Fewer would be found in IDs by chance. */
+  private static final int LEAST_ID_CHARS = 8;
+
   private static final int PAGE_BYTES = 512 << 10;
   private static final int WINDOW_BYTES = 1 << 20;
   private static final int MAX_FOUND_CHARS = 256 << 10;
@@ -223,12 +227,15 @@ final class VerdictSearch {
   private boolean hasText(Verdict verdict) {
     Verdict.Rule broken = verdict.rule();
     Verdict.Acknowledgement given = verdict.acknowledgement();
+    if (text.length() >= LEAST_ID_CHARS
+        && Stream.of(verdict.id(), verdict.withdraws(), given != null ? given.violation() : null)
+            .anyMatch(id -> id != null && id.toString().contains(text))) {
+      return true;
+    }
     return Stream.concat(
             verdict.binding().values().stream(),
             Stream.of(
-                verdict.id().toString(),
-                Objects.toString(verdict.withdraws(), ""),
-                given != null ? given.violation() + " " + given.by() + " " + given.note() : "",
+                given != null ? given.by() + " " + given.note() : "",
                 verdict.message(),
                 verdict.reason(),
                 broken.name(),

@@ -431,7 +431,6 @@ final class PagerDuty implements Receiver {
   @Override
   public void othersTellTroubles(List<Trouble> present) {
     toldTroubles.clear();
-    storedTroubles.forget();
     toldAsAStandIn = List.of();
     mayHaveStandIn = true;
     listed(present).forEach(trouble -> openTroubles.addLast(trouble.id()));

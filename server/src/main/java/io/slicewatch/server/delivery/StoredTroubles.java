@@ -8,7 +8,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +19,11 @@ final class StoredTroubles {
   private final String key;
   private final IntSupplier level;
 
-  /** The last reading or writing, with what the log then has. Null until this node reports. */
+  /** The last exchange with the log, which gives the troubles that another node had stored. */
   @Nullable CompletableFuture<List<String>> call;
 
-  private boolean hasRead;
+  /** What the log had after that. */
+  private volatile List<String> known = List.of();
 
   StoredTroubles(VerdictLog log, String destination, IntSupplier level) {
     this.log = log;
@@ -36,43 +36,33 @@ final class StoredTroubles {
   }
 
   /**
-   * Adds an earlier reporter's troubles once they have been read, and from then on stores these.
+   * Adds other reporters' troubles once they have been read, and then stores these. It reads each
+   * time, since a node that was cut off or paused may never learn that another has reported.
    */
   void share(Collection<String> open) {
     if (level.getAsInt() < Release.FOURTH_LEVEL || (call != null && !call.isDone())) {
       return;
-    }
-    List<String> stored = call == null || call.isCompletedExceptionally() ? null : call.join();
-    if (!hasRead && stored == null) {
-      start(this::read);
-      return;
-    } else if (!hasRead) {
-      hasRead = true;
-      open.addAll(stored);
+    } else if (call != null && !call.isCompletedExceptionally()) {
+      open.addAll(call.join());
     }
     List<String> wanted = List.copyOf(open);
-    if (!wanted.equals(stored)) {
-      start(() -> write(wanted));
+    call = CompletableFuture.supplyAsync(() -> exchange(wanted), Thread::startVirtualThread);
+  }
+
+  private List<String> exchange(List<String> wanted) {
+    List<String> stored = read();
+    if (!stored.equals(known)) {
+      known = stored;
+      return stored;
+    } else if (!stored.equals(wanted)) {
+      log.put(key, wanted.isEmpty() ? null : String.join("\n", wanted).getBytes(UTF_8));
+      known = wanted;
     }
-  }
-
-  /** Another node reports now, and may store others. */
-  void forget() {
-    call = null;
-    hasRead = false;
-  }
-
-  private void start(Supplier<List<String>> work) {
-    call = CompletableFuture.supplyAsync(work, Thread::startVirtualThread);
+    return List.of();
   }
 
   private List<String> read() {
     byte[] value = log.get(key);
     return value == null ? List.of() : new String(value, UTF_8).lines().toList();
-  }
-
-  private List<String> write(List<String> ids) {
-    log.put(key, ids.isEmpty() ? null : String.join("\n", ids).getBytes(UTF_8));
-    return ids;
   }
 }

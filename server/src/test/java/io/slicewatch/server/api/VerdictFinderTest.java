@@ -8,8 +8,13 @@ import io.slicewatch.engine.VerdictId;
 import io.slicewatch.server.delivery.MemoryLog;
 import io.slicewatch.server.http.HttpFailure;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** With no patience, each try reads one page. */
@@ -39,6 +44,32 @@ class VerdictFinderTest {
 
     assertThat(find(Set.of(unknown)).absent()).isEqualTo(unknown);
     assertThat(refusals).isGreaterThanOrEqualTo(10);
+  }
+
+  @Test
+  void manySearchesHoldFewPagesAtOnce() throws InterruptedException {
+    AtomicInteger pages = new AtomicInteger();
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    Predicate<byte[]> held = _ -> pages.incrementAndGet() > 0 && done.join();
+    List<Thread> searches =
+        Stream.generate(() ->
+                Thread.ofPlatform()
+                    .start(() -> new NewestFirst(log).search(Duration.ofHours(1), held)))
+            .limit(24)
+            .toList();
+    Set<Thread.State> waiting = Set.of(Thread.State.WAITING, Thread.State.TIMED_WAITING);
+    while (pages.get() < 2
+        || !searches.stream().allMatch(each -> waiting.contains(each.getState()))) {
+      Thread.sleep(1);
+    }
+    int atOnce = pages.get();
+    done.complete(true);
+    for (Thread search : searches) {
+      search.join();
+    }
+
+    assertThat(atOnce).isEqualTo(2);
+    assertThat(pages).hasValue(24);
   }
 
   private VerdictFinder.Outcome find(Set<VerdictId> ids) {

@@ -11,6 +11,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.server.api.Trouble;
+import io.slicewatch.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,6 +25,7 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -339,6 +341,19 @@ class PagerDutyTest {
     assertThat(open).isEmpty();
   }
 
+  @Test
+  void andByOneThatLeadsAgainWithoutHavingSeenTheOther() throws Exception {
+    Receiver first = pager;
+    report();
+    pager = takeOver();
+    report(Trouble.of("a node is down", "slicewatch status"));
+
+    pager = first;
+    report();
+
+    assertThat(open).isEmpty();
+  }
+
   /** A leader reports every few seconds, by when the verdict log has answered. */
   private void report(Trouble... troubles) throws Exception {
     for (int look = 0; look < 2; look++) {
@@ -364,6 +379,24 @@ class PagerDutyTest {
 
   @Test
   void aCourierThatWasPausedLeavesNoAlertOpenThatItsSuccessorHasResolved() throws Exception {
+    wakesAfterItsSuccessor(old -> {
+      old.stepDown();
+      while (!open.isEmpty()) {
+        Thread.sleep(10);
+      }
+    });
+  }
+
+  @Test
+  @KnownBug("N8605")
+  void norDoesOneThatDiesAsItWakes() throws Exception {
+    wakesAfterItsSuccessor(_ -> {});
+    send(Subject.VIOLATIONS, violation(4));
+
+    assertThat(open).containsOnlyKeys(keyOf(4));
+  }
+
+  private void wakesAfterItsSuccessor(ThrowingConsumer<Receiver> then) throws Exception {
     CompletableFuture<Boolean> paused = new CompletableFuture<>();
     CompletableFuture<Boolean> woken = new CompletableFuture<>();
     Verdict[] violations = {violation(1), violation(2), violation(3)};
@@ -391,10 +424,7 @@ class PagerDutyTest {
       assertThatThrownBy(burst::get).hasMessageContaining("moved");
       assertThat(open).as("the call that was on its way").containsOnlyKeys(keyOf(1));
 
-      old.stepDown();
-      while (!open.isEmpty()) {
-        Thread.sleep(10);
-      }
+      then.accept(old);
     }
   }
 
