@@ -390,7 +390,7 @@ class PagerDutyTest {
   @Test
   @KnownBug("N8605")
   void norDoesOneThatDiesAsItWakes() throws Exception {
-    wakesAfterItsSuccessor(_ -> {});
+    wakesAfterItsSuccessor(_ -> log.refusesValues = false);
     send(Subject.VIOLATIONS, violation(4));
 
     assertThat(open).containsOnlyKeys(keyOf(4));
