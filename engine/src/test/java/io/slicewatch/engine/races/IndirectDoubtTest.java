@@ -263,6 +263,26 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @Test
+  void theLastOriginIsTheMatchIfItFollowsOneByItsTimeAndTheOthersByItsSource() {
+    assertThat(failuresAfterOrigins(2)).containsExactly("violation 2000");
+  }
+
+  @Test
+  @KnownBug("N8509")
+  void alsoIfThereAreOverThree() {
+    assertThat(failuresAfterOrigins(4)).containsExactly("violation 2000");
+  }
+
+  private List<String> failuresAfterOrigins(int fromOneSource) {
+    emit(1000, 0, "y", "a", 1);
+    for (int left = fromOneSource - 1; left >= 0; left--) {
+      emit(1400 - 100L * left, 300, "x", "a", left == 0 ? 9 : 2);
+    }
+    emit(2000, 0, "z", "asks");
+    return failures(rule("state s { on asks if m == 9 fail \"x\" }"));
+  }
+
+  @Test
   @KnownBug("N3940")
   void oneOfTwoEventsThatCouldEachOverflowTheSumHasFailed() {
     emit(1000, 0, "x", "a", 5);
@@ -285,6 +305,23 @@ final class IndirectDoubtTest extends StampedScenarios {
     assertThat(failures(READS_A_SUM))
         .containsExactly("violation 1000", verdict, "suspect 1203", "suspect 20000");
     assertTwinsAgree(READS_A_SUM);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9000, violation", "1201, suspect"})
+  void aLineThatWouldOverflowCountsOnlyIfARaceCouldLeadToIt(long otherMs, String verdict) {
+    emit(1000, 0, "x", "a", Long.MAX_VALUE);
+    emit(1001, 0, "x", "a", 5);
+    emit(1200, 50, "x", "b");
+    emit(otherMs, 50, "y", "c");
+    emit(otherMs + 2000, 0, "y", "d");
+    emit(20_000, 0, "x", "b");
+    String body =
+        "var t: int = 0 window w = sum(a.n) in any 1s state s { on c set t = t - 1 on d set t = t + 1"
+            + " on b if t >= 0 fail \"x\" -> s on b if w > 2 fail \"y\" }";
+
+    assertThat(failures(rule(body))).containsExactly(verdict + " 1200", verdict + " 20000");
+    assertTwinsAgree(rule(body));
   }
 
   @Test
