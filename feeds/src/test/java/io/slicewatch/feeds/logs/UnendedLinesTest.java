@@ -88,7 +88,7 @@ class UnendedLinesTest {
 
   private static long bytesRead() throws IOException {
     return Long.parseLong(
-        Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst().split(" ")[1]);
+        Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst().split(" ", -1)[1]);
   }
 
   @ParameterizedTest
