@@ -20,4 +20,5 @@ An ending is stored before it is told. So either the old courier sees it, or it 
 
 **Cost.** One small write for each trigger and ending, which are 0.6 s apart.
 
-**Left.** One alert may stay open if the node dies between its stale call and the check, or below level 4, where resolved alerts are not stored. Nobody else can know of that call.
+**Left.** One alert may stay open if the node dies between its stale call and the check, or below level 4, where resolved alerts are not stored. `PagerDutyTest.norDoesOneThatDiesAsItWakes` is expected to fail.
+No other node learns when that call lands, and PagerDuty's Events API cannot be asked what is open. A successor could only resolve every alert that was untold at its takeover again and again, without end, from a budget of 120 calls a minute. That was not built.

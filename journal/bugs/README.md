@@ -654,7 +654,7 @@ read only by its author.
 | [N4183](N4183-dead-emitters-last-batch.md) | fixed | a dead emitter's last batch made its adopter discard the rest |
 | [N4184](N4184-one-wrong-clock-founds-the-time.md) | fixed | one wrong wall clock founded the cluster's time |
 | [N4200](N4200-a-pause-between-two-clocks-shifts-cluster-time.md) | fixed | a pause between the readings of two clocks shifted cluster time |
-| [N4201](N4201-a-filter-kept-two-verdicts.md) | open | the console's filter once kept a verdict too many |
+| [N4201](N4201-a-filter-kept-two-verdicts.md) | fixed | the console's filter once kept a verdict too many |
 | [N6050](N6050-restore-repeats-a-violation-as-a-suspect.md) | fixed | after a restore, a step that is a violation comes again as a suspect |
 | [N6051](N6051-untimed-replay-counts-twice.md) | fixed | records with no time count twice if they are replayed from beyond the window |
 | [N6052](N6052-gateway-adds-an-attribute.md) | fixed | a log counts twice if two routes add different attributes to it |
@@ -800,6 +800,9 @@ read only by its author.
 | [N9002](N9002-kafka-alerts-refused-a-shared-file.md) | fixed | `kafka-alerts` refused a client's file that had a consumer's settings |
 | [N9003](N9003-an-upgraded-agent-doubts-an-empty-log.md) | fixed | an agent that was upgraded from 0.4.0 made a gap for each empty log |
 | [N9004](N9004-a-late-first-line-is-taken-for-a-copy.md) | fixed | a late first line of a new numbered log was passed over, and withdrew nothing |
+| [N9005](N9005-questions-swamp-a-distant-broker.md) | fixed | the Kafka command swamped a broker that was a few milliseconds away, and rules stood still |
+| [N9006](N9006-acknowledgements-fill-the-heap.md) | fixed | 24 acknowledgements of old violations ended a node |
+| [N9007](N9007-a-returning-leader-strands-a-trouble.md) | fixed | a leader that came back left its successor's trouble open in PagerDuty |
 | [N8621](N8621-a-line-that-was-left-out-comes-late.md) | fixed | a line that had been left out in a gap came late after its log was edited |
 | [N8650](N8650-the-wait-for-a-lost-probe-overran.md) | fixed | after one lost probe, rules waited up to 0.2 s longer than the manual says |
 | [N8651](N8651-a-wrong-vouch-blamed-before-its-gap.md) | fixed | after a wrong vouch, a shard reported violations before it had their gap |
