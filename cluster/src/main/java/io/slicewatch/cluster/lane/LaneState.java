@@ -461,13 +461,15 @@ final class LaneState implements RecordSink {
       case Note.TypeUsed used -> firstUses.byType().merge(used.type(), used.firstNs(), Math::min);
       case Note.FirstEvent first -> firstUses.eventsByType().put(first.type(), first.firstNs());
       case Note.Backlog backlog -> keep(backlog);
-      case Note.Judged newer -> {
+      case Note.Judged newer -> mark(newer);
+    }
+  }
+
+  private void mark(Note.Judged newer) {
         judged = newer;
         newer.refs().stream()
             .filter(byRef::containsKey)
             .forEach(ref -> source(ref).judgedUntilNs = newer.untilNs());
-      }
-    }
   }
 
   private void keep(Note.Backlog backlog) {
