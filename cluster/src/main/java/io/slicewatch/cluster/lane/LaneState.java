@@ -466,10 +466,10 @@ final class LaneState implements RecordSink {
   }
 
   private void mark(Note.Judged newer) {
-        judged = newer;
-        newer.refs().stream()
-            .filter(byRef::containsKey)
-            .forEach(ref -> source(ref).judgedUntilNs = newer.untilNs());
+    judged = newer;
+    newer.refs().stream()
+        .filter(byRef::containsKey)
+        .forEach(ref -> source(ref).judgedUntilNs = newer.untilNs());
   }
 
   private void keep(Note.Backlog backlog) {
