@@ -150,3 +150,17 @@ A model that wrote none of them read every change to an older test or oracle, up
 
 Several cases are no longer expected to fail. `OldDismissalsTest`'s has a bound of 400, where it had 10,000. `LogFilesTest` and `PostLeasesTest` keep what is left of N7406 and N951 as new cases that are. Two seeds have lost their excuses.
 All other changes are new cases, new arguments or shared helpers.
+
+## Changes that had been missed
+
+A model that wrote none of them read these, from e1f756ab to 118eb36e. It planted no bugs.
+
+| Test | Finding |
+|---|---|
+| `BacklogInStatusTest`, `RuleSharesTest`, `OneWideEventTest`, `ProcessTest` | New cases and shared helpers. The old cases have the same inputs and assertions |
+| `DoubtInTurnsTest` | Stricter: one case is no longer expected to fail |
+| `PileTest` | An edit now takes turns, so the test runs it to its end. The assertions are the same |
+| `KeptEventsTest` | Stricter: the events that a damaged backtest plays are now counted |
+| `SecuredClusterTest` | One more assertion before a token is typed |
+| `KafkaTest` | The source wait of 10 minutes excuses only the last command's start. A partition that stays silent holds its verdicts back, and so fails the test |
+| `SieveIsInvisibleTest` | Left. The product moves no instances at random, so endless reshuffling at one cut is no state that it can be in. Every comparison is as exact |
