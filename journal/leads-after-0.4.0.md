@@ -41,7 +41,7 @@ Five more models tested on real processes, on crowded cores. These leads of thei
 
 | Lead | Seen |
 |---|---|
-| A true violation was withdrawn by a gap that began 0.2 s after it. Its timer had begun with `waited_ms=193`, so an early bound may count as a late one. See [N5602](bugs/N5602-withdrawn-just-before-a-gap.md) | Once |
+| A true violation was withdrawn by a gap that began 0.2 s after it. Its timer had begun with `waited_ms=193`, and an early bound does count as a late one. It is open, as [N8900](bugs/N8900-an-early-bound-counts-as-a-late-one.md) | Once, and traced since |
 | Copies with 640 MB were out of memory, checked 0.1 s a second and never caught up. No rule was suspended in 200 s. That is overload, or the stricter count of [N8457](bugs/N8457-a-rule-is-suspended-while-its-copy-still-works.md) | Once |
 | Under parents with thousands of children, 344 of 3,083 true failures had no verdict, and 887 with suspensions. A parent's event had been late, and gaps were dismissed, which may excuse them. Without dismissals and kills no event was late, and none was missing | Once each |
 | In a roll from 0.4.0 under 25 edits of rules with look-ups, half of the failures had no verdict. The likely cause is origins that 0.4.0 had dropped | Once |
@@ -49,8 +49,6 @@ Five more models tested on real processes, on crowded cores. These leads of thei
 | Under a gap with no keys, a violation at a later step than the true one lacked the reason "perhaps earlier" | Also in 0.4.0 |
 | An edit is refused without `--fresh` if a message newly shows a looked-up field, or a field gets an `as`. One to a wholly different parameter is taken, and inherits nothing | Once each |
 | A snapshot inside a crowd forgets `RuleLookups.hasHandedOver`, so the hand-over may be repeated with later origins | By reading |
-| A late first line of a new `app.N.log` beside `app.log` is passed over, and withdraws nothing (`isOld` in `RepeatedLines`) | By reading |
-| PagerDuty's 100 open alerts include those of rules that never resolve, so an old destination gets [N8604](bugs/N8604-three-rules-get-fewer-pages.md) back | By reading |
 
 None of them tried these:
 
@@ -84,10 +82,8 @@ It is fixed, as [N8722](bugs/N8722-an-empty-fetch-counted-as-a-loss.md).
 |---|---|---|---|
 | A restored lane gives up entries, with a gap, that its other disk has (N8251). It takes a pause of that node during the replay | `Failover.mayEndEarly` counts 100 ticks without an entry, whether or not the other node answers | Likely, and narrow | Count only the ticks in which it answers |
 | A rule's past may end at a first event that a failover then loses (N8500). The post had no 200, and is not retried | `ChangeMarks` reports first events from the draft | Unsure | Report once that draft is committed |
-| A late `clock` gap makes suspects of violations that no time or order could spare (N8551) | `Withdrawer.couldHaveMoved` asks only whether the evidence has an event of that source | Likely | Spare a failure that its own event decides |
-| Each post without times copies a map of up to 64 types at its node, and again at its lane (N951). Each keyed post logs one more note (N664) | `LastPosts.and`, and `PostIntake.giverOf` | The work is sure, and its cost is not measured | Update the map in place |
-| The census of kept files takes the square of a lane's files, every 30 s | `KeptCensus.firstAlone` starts at the first file for each | The same | One sweep in order of offset |
-| The agent reads all the zeros at a log's end at each look, if they are written and no hole (N8613) | `WrittenPart.endIn` remembers nothing of such a file | The same | Read past the last end only when the file's length or time changes, and now and then |
+| A late `clock` gap makes suspects of violations that no time or order could spare (N8551) | | Shown | Fixed, as [N8902](bugs/N8902-wrong-times-that-withdrew-nothing.md) |
+| Each post without times copies a map of up to 64 types at its node, and again at its lane (N951). Each keyed post logs one more note (N664) | `LastPosts.and`, and `PostIntake.giverOf` | The copy takes 0.1 to 1.6 µs. The note's cost is not measured | None |
 
 ### Held, or read with no lead
 
