@@ -5,7 +5,7 @@ Their finds have files in [bugs](bugs/README.md). **The fixes of endings, of the
 
 | Lead | Seen |
 |---|---|
-| A node that goes back to 0.4.0 keeps its tiles on disk, until it is upgraded again or the shard moves | Once |
+| A node that goes back to 0.4.0 keeps its tiles on disk | Once. It is [N8806](bugs/N8806-going-back-leaves-tiles.md) |
 | A lost node's copies are rebuilt on survivors that lack the memory, which could cost a rule its instances. See [the run](ten-minutes-of-backlog.md#what-it-showed) | Once, with no rule suspended |
 | Two scenarios of the record check under a backlog, with a kill and with an outage, failed. Lists lacked instances, which fits the first page's `as_of`. The second also had 53 needless `inconclusive` verdicts, mostly `late`. The other seven were not run | Once each, at a load of over 50 |
 | `can-stop --wait` rightly said no for 100 s, as the twin lost ground. So its script could not finish | The same |
@@ -78,10 +78,10 @@ It is fixed, as [N8722](bugs/N8722-an-empty-fetch-counted-as-a-loss.md).
 
 ### 5. Smaller ones
 
+Two were true, and are fixed as [N8801](bugs/N8801-a-restored-lane-gives-up-what-a-silent-copy-has.md) and [N8802](bugs/N8802-a-lost-first-event-ends-a-past.md).
+
 | Lead | Cause | How sure | Fix |
 |---|---|---|---|
-| A restored lane gives up entries, with a gap, that its other disk has (N8251). It takes a pause of that node during the replay | `Failover.mayEndEarly` counts 100 ticks without an entry, whether or not the other node answers | Likely, and narrow | Count only the ticks in which it answers |
-| A rule's past may end at a first event that a failover then loses (N8500). The post had no 200, and is not retried | `ChangeMarks` reports first events from the draft | Unsure | Report once that draft is committed |
 | A late `clock` gap makes suspects of violations that no time or order could spare (N8551) | | Shown | Fixed, as [N8902](bugs/N8902-wrong-times-that-withdrew-nothing.md) |
 | Each post without times copies a map of up to 64 types at its node, and again at its lane (N951). Each keyed post logs one more note (N664) | `LastPosts.and`, and `PostIntake.giverOf` | The copy takes 0.1 to 1.6 µs. The note's cost is not measured | None |
 
