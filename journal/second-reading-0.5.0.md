@@ -164,3 +164,14 @@ A model that wrote none of them read these, from e1f756ab to 118eb36e. It plante
 | `SecuredClusterTest` | One more assertion before a token is typed |
 | `KafkaTest` | The source wait of 10 minutes excuses only the last command's start. A partition that stays silent holds its verdicts back, and so fails the test |
 | `SieveIsInvisibleTest` | Left. The product moves no instances at random, so endless reshuffling at one cut is no state that it can be in. Every comparison is as exact |
+
+## The simulator's checks, after the last sweep
+
+A model that wrote none of them read these at 3249a9187.
+
+| Check | Finding |
+|---|---|
+| `TrueTrace`, for [N8804](bugs/N8804-the-oracle-lacked-an-ignored-late-event.md) | Sound |
+| `BacktestJudge`, for [N8800](bugs/N8800-a-drain-drops-a-cut-off-nodes-events.md) | Sound |
+| `RuleJudge`, for [S5](bugs/S5-loosened-oracles.md) | Sound, and stricter |
+| `Strain`, for [N8805](bugs/N8805-the-oracle-demanded-a-trim-inside-a-delivery.md) | It demanded nothing of a lane if one delivery spanned its whole backlog. Each lane's trim must now also advance |

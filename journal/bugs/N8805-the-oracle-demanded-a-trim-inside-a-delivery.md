@@ -10,6 +10,7 @@ State: fixed
 and the small disks let no later ones in. What is kept so is bounded in bytes, and the check had a bound in seconds.
 
 **Fix.** A lane may stay trimmed to the start of a delivery that was really sent, that reaches past the wanted offset, and that has at most 4 MiB of entries.
+It must still be trimmed further than it was at the loss. A second reader asked for that, since one long delivery could otherwise leave nothing to demand.
 
 **Wrong guess.** That 512 in both seeds was an overflow or a limit. It is where a file of the log begins.
 

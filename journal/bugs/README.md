@@ -949,3 +949,4 @@ read only by its author.
 | [N8804](N8804-the-oracle-lacked-an-ignored-late-event.md) | fixed | the oracle lacked a partly late event whose `if` does not hold |
 | [N8805](N8805-the-oracle-demanded-a-trim-inside-a-delivery.md) | fixed | the oracle demanded a trim inside a delivery |
 | [N8806](N8806-going-back-leaves-tiles.md) | open | a node that goes back to 0.4.0 keeps its tiles |
+| [N8807](N8807-the-oracle-allowed-no-gap-for-a-newcomer-after-a-jump.md) | fixed | the oracle allowed no gap for a source that is born while nodes dispute a jump |

@@ -5,6 +5,7 @@ import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.Network;
+import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -60,6 +61,10 @@ final class ClockFaults {
     Duration ahead = Duration.ofMillis(schedule.pick(List.of(120, 800, 5_000, 30_000)));
     host.jumpMonotonicClock(ahead);
     noteWrongNodeClock(ahead);
+    if (ahead.toNanos() > Protocol.MAX_ERROR_NS) {
+      long untilNs = cluster.world().trueTimeNs() + Guesses.LATELY.toNanos();
+      tenants.forEach(tenant -> tenant.emitters().forEach(each -> each.noteUnsureNodes(untilNs)));
+    }
     schedule.undoAfter(
         Duration.ZERO,
         "MONOTONIC_JUMP of node " + host.id() + " by " + ahead,

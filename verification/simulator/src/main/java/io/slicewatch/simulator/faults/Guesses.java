@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  */
 final class Guesses implements Network.Observer {
   /** The longest that a fault lasts, with the restart after it. */
-  private static final Duration LATELY = Duration.ofSeconds(30);
+  static final Duration LATELY = Duration.ofSeconds(30);
 
   /** The gap starts at the frontier, which trails the last answers. */
   private static final Duration REACH = Duration.ofSeconds(1);

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.log.LogActor;
+import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.node.NodeAgent;
 import io.slicewatch.cluster.runtime.Address;
@@ -240,13 +241,20 @@ public final class Strain implements Backlog {
     areDisksSmall = true;
     long freeBytes = RESERVE_BYTES + random.nextLong(MOST_ROOM_BYTES / 2, MOST_ROOM_BYTES);
     disks.forEach(disk -> disk.setCapacity(disk.usedBytes() + freeBytes));
+    ClusterMap atLoss = cluster.map();
     lost.kill();
     world.runFor(Duration.ofSeconds(20));
     world.costs().setPriceOfTurn(EASED_TURN_NS);
     BooleanSupplier areTrimmed =
         () ->
-            keptFrom.entrySet().stream()
-                .allMatch(end -> cluster.map().log(end.getKey()).trimOffset() >= end.getValue());
+            ends.entrySet().stream()
+                .allMatch(end -> {
+                  int lane = end.getKey();
+                  long onwards = atLoss.log(lane).trimOffset() + 1;
+                  long least = keptFrom.getOrDefault(lane, end.getValue());
+                  return cluster.map().log(lane).trimOffset()
+                      >= Math.clamp(onwards, least, end.getValue());
+                });
     for (long left = TRIMMED_WITHIN.toSeconds(); left > 0 && !areTrimmed.getAsBoolean(); left--) {
       world.runFor(Duration.ofSeconds(1));
     }

@@ -109,6 +109,10 @@ public final class Application {
   }
 
   /** The present source's name and incarnation, in a form that sorts as ties in time are broken. */
+  long clockErrorNs() {
+    return emitter.stats().clockErrorNs();
+  }
+
   String incarnation() {
     return incarnation;
   }

@@ -4,6 +4,7 @@ import io.slicewatch.simulator.load.TenantHistory.Cause;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Tag;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +30,10 @@ public final class EmitterClient implements Client {
   private int silences;
   private boolean recovering;
   private long silenceEndedNs;
+  private long nodesUnsureUntilNs;
+
+  /** The last source that has been seen to have the time. */
+  private String settledSource = "";
 
   EmitterClient(SimulatedWorld world, Application application, TenantHistory history) {
     this.world = world;
@@ -77,6 +82,7 @@ public final class EmitterClient implements Client {
 
   @Override
   public void send(String type, Map<String, Object> fields, Emission.Tag tag) {
+    allowGapIfBornAmongUnsureNodes();
     if (lastOfSource() == null) {
       keptBeforeSource = kept.size();
     }
@@ -127,6 +133,7 @@ public final class EmitterClient implements Client {
   @Override
   public void tick() {
     application.promise();
+    allowGapIfBornAmongUnsureNodes();
     if (lastOfSource() != null && application.isWatched() && !application.hasOlderSpools()) {
       int now = keptBeforeSource + (int) application.answered();
       // An answer for an event that came after the silence shows that the source is watched again.
@@ -152,6 +159,22 @@ public final class EmitterClient implements Client {
     kept.stream()
         .filter(one -> newcomer && one.happenedNs() <= untilNs)
         .forEach(history::allowLoss);
+  }
+
+  /** Until a true time, nodes may be unable to tell whose monotonic clock has jumped. */
+  public void noteUnsureNodes(long untilNs) {
+    nodesUnsureUntilNs = untilNs;
+  }
+
+  /** Such nodes state the jump as their error, and a new source has no better reading. */
+  private void allowGapIfBornAmongUnsureNodes() {
+    if (application.isWatched() && !settledSource.equals(application.incarnation())) {
+      settledSource = application.incarnation();
+      long errorNs = application.clockErrorNs();
+      if (errorNs > Protocol.MAX_ERROR_NS && world.trueTimeNs() <= nodesUnsureUntilNs) {
+        allowClockGap(Duration.ofNanos(errorNs));
+      }
+    }
   }
 
   /** Drops its next events, whose keys the cluster is then told. */
