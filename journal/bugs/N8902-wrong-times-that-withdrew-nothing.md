@@ -15,5 +15,6 @@ That fix withdraws a violation if its evidence has an event of the source whose 
 Each answer is the one that the same gap gives when it is told in time. That is also why `at most once` is still withdrawn, though no order could spare it: told in time, the gap leaves a suspect too.
 
 **Tests.** In `WithdrawalTest`, `soDoThoseOfSeveralSources`, the first case of `andThoseOfEventsThatAWindowCounted`, and `butNotAFailureThatItsOwnEventDecides`. Each kind failed before.
+`GapsInRacesPropertyTest.norIfTheWrongClockIsToldOfLate` holds the violations that stand to the true trace. It passed 104,000 random rules and traces. With no withdrawal for wrong times, 12 of the first 14,000 failed, and it keeps eight of those.
 
 **Cost.** A source's late `clock` gap withdraws the window violations of all keys near it, since a window does not keep its events' sources. Each leaves a suspect. Nothing changes on an event's path.

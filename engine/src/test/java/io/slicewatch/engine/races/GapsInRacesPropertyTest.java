@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random stamped traces of which some events are dropped, and others hidden in gaps. */
 final class GapsInRacesPropertyTest {
@@ -130,6 +131,17 @@ final class GapsInRacesPropertyTest {
       return this;
     }
 
+    /** Has the gap of the moved events told only later, if their clock was wrong. */
+    Damaged toldLate(int seed) {
+      GapNotice.Stretch moved = (GapNotice.Stretch) gaps.getLast();
+      if (moved.gap().reason() == Gap.Reason.CLOCK) {
+        long laterNs = new SplittableRandom(seed).nextLong(40 * trace.given.tickNs);
+        long atNs = Math.max(moved.atNs(), Math.min(moved.atNs() + laterNs, trace.endNs));
+        gaps.set(gaps.size() - 1, new GapNotice.Stretch(atNs, moved.gap(), moved.untilNs()));
+      }
+      return this;
+    }
+
     RacingShards shards(int entryEvents) {
       RacingShards shards =
           new RacingShards(
@@ -164,6 +176,15 @@ final class GapsInRacesPropertyTest {
   @MethodSource("seeds")
   void norAfterAWrongClockOrADelay(int seed) {
     assertNoViolationIsFalse(new Damaged(seed).withMovedEvents(seed));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  @ValueSource(ints = {308, 470, 2013, 2517, 2988, 4245, 1_000_001_376, 1_000_004_862})
+  void norIfTheWrongClockIsToldOfLate(int seed) {
+    Damaged hardly = new Damaged(new RacedTrace(seed), seed, false, 1000);
+
+    assertNoViolationIsFalse(hardly.withMovedEvents(seed).toldLate(seed));
   }
 
   @ParameterizedTest
