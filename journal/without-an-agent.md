@@ -43,7 +43,7 @@ An emitter that is not watched yet also leaves a note in the spool folder. Any o
 | While that other is answered by the cluster | It |
 |---|---|
 | The note is there | Keeps its own rules waiting |
-| The note's process has ended, or the note has stayed for 20 s | Reports a `died` gap of the note's source and types, from its first event to 1.1 s after its last. That needs no retiring, and [withdraws](../docs/reference/gaps.md#withdrawal) violations that it could have averted |
+| The note's process has ended and left no copy of its events, or the note has stayed for 20 s | Reports a `died` gap of the note's source and types, from its first event to 1.1 s after its last. That needs no retiring, and [withdraws](../docs/reference/gaps.md#withdrawal) violations that it could have averted |
 | It closes, and is no child or worker | Waits 2 s at most for the note to go, and then reports that gap |
 
 With an agent, the host's other sources are kept waiting, for up to 20 s, while the cluster has not yet heard of a new one.

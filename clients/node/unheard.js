@@ -111,7 +111,8 @@ class OthersNotes {
       }
       wait.waitedMs += passedMs;
       const firstNs = latest(notedNs, wait.toldNs);
-      const isDue = wait.waitedMs >= patienceMs || (namespace === this.namespace && hasEnded(pid));
+      const isDead = namespace === this.namespace && hasEnded(pid);
+      const isDue = wait.waitedMs >= patienceMs || (isDead && !this.hasCopy(incarnation));
       const note = isDue && this.read(file);
       if (note) {
         if (await tell({ ...note, incarnation: incarnation ^ lastNs, firstNs, lastNs })) {
@@ -123,6 +124,11 @@ class OthersNotes {
       this.waits.set(incarnation, note ? { waitedMs: 0, toldNs: lastNs } : wait);
     }
     return awaited;
+  }
+
+  /** Some emitter may then yet send the events themselves. */
+  hasCopy(incarnation) {
+    return (attempt(() => fs.readdirSync(this.folder)) ?? []).some((name) => name.startsWith(`copy-${incarnation}-`));
   }
 
   removeThoseOf(wanted) {

@@ -96,7 +96,8 @@ class OthersNotes:
             if incarnation == self._incarnation or last_ns <= told_ns:
                 continue
             first_ns = max(first_ns, told_ns)
-            is_due = waited_s >= patience_s or (namespace == self._namespace and has_ended(pid))
+            is_dead = namespace == self._namespace and has_ended(pid)
+            is_due = waited_s >= patience_s or (is_dead and not self._has_copy(incarnation))
             if is_due and (note := self._read(name)):
                 loss = Loss(note["source"], note["types"], incarnation ^ last_ns, first_ns, last_ns)
                 if tell(loss):
@@ -106,6 +107,13 @@ class OthersNotes:
                 awaited.append(first_ns)
             self._waits[incarnation] = (waited_s, told_ns)
         return awaited
+
+    def _has_copy(self, incarnation: int) -> bool:
+        """Some emitter may then yet send the events themselves."""
+        try:
+            return any(name.startswith(f"copy-{incarnation}-") for name in os.listdir(self._folder))
+        except OSError:
+            return False
 
     def remove_those_of(self, incarnation: int) -> None:
         for name, numbers in self._list():
