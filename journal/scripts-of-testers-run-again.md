@@ -17,6 +17,17 @@ Those of three testers were run at e1f756ab, once each and one at a time, on thr
 
 At 35c6abf4 the first scripts of N8605 to N8608, N8611 to N8615 and N8617 passed too, without their controls. So did four of the older ones that bear on the log agent and on endings.
 
+## The rides' and the senders' scripts, once more
+
+They ran at 118eb36e, once each and two at a time, on four cores that builds shared.
+
+| The tester had | Cases | Passed | Controls that passed |
+|---|---|---|---|
+| A ride-hailing back end | 16 | 16 | 16 |
+| Senders and receivers | 25 | 24 | 24 |
+
+The one that failed, with its control, is again that of the 300 resolved alerts. Another model tested the cause that is given above in a second way. With the script's own mock and assertion, and a wait of 330 s in place of 12, both pass.
+
 ## Narrow cases that stay
 
 An earlier list had the losses and wrong answers that stood only under "Left". These are the feeds' and receivers', read against today's code.
