@@ -364,7 +364,7 @@ final class RuleLookups {
   }
 
   private void relieve() {
-    boolean isShort = engine.spillSpace().budget().isNearlyFull();
+    boolean isShort = engine.spillSpace().budget().isShortForMaps();
     origins.relieve(isShort);
     doubts.marks.relieve(isShort);
   }

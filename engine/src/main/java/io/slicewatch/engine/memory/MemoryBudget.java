@@ -69,9 +69,17 @@ public final class MemoryBudget {
     return stateBytes.get() > bytes / 2;
   }
 
-  /** Tells whether a state that is not needed may stay, since no row is about to go to disk. */
+  /**
+   * Tells whether windows and look-ups must leave their maps, busy or not, which makes their steps
+   * many times dearer. They cannot wait until memory is full, since a map grows by half at once.
+   */
+  public boolean isShortForMaps() {
+    return stateBytes.get() > bytes - bytes / 4;
+  }
+
+  /** Tells whether a state that is not needed may stay, since it pushes no other towards the disk. */
   public boolean hasRoomToSpare() {
-    return stateBytes.get() < bytes - bytes / 8
+    return stateBytes.get() < bytes / 3 * 2
         && heapBytes.get() < mostHeapBytes - mostHeapBytes / 4;
   }
 

@@ -565,6 +565,6 @@ final class RuleWindows {
   }
 
   void relieve() {
-    map.relieve(engine.spillSpace().budget().isNearlyFull());
+    map.relieve(engine.spillSpace().budget().isShortForMaps());
   }
 }

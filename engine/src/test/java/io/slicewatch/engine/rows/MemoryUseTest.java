@@ -20,6 +20,8 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What instances cost. Work is measured by the cold pages that it has to read, not by time. */
 class MemoryUseTest {
@@ -402,6 +404,37 @@ class MemoryUseTest {
       }
       assertThat(driver.engine.bytes()).isGreaterThan(2 * MIB);
       assertThat(files.batches).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rule limit per id { window all = sum(seen.amount) in any 1h state start { on seen if all > 9 fail \"much\" } }",
+        "LOOKUP"
+      })
+  void busyWindowsAndLookUpsStayInTheirMapsForAsLongAsASpareStateMay(String rule) {
+    MemoryBudget budget = new MemoryBudget(1024 * MIB);
+    long roomyBytes = bytesOfMaps(rule, budget);
+
+    while (budget.hasRoomToSpare()) {
+      budget.add(MIB, MIB);
+    }
+    assertThat(bytesOfMaps(rule, budget)).isEqualTo(roomyBytes);
+
+    budget.add(128 * MIB, 128 * MIB);
+    assertThat(bytesOfMaps(rule, budget)).isNotEqualTo(roomyBytes);
+  }
+
+  private long bytesOfMaps(String rule, MemoryBudget budget) {
+    try (EngineDriver driver = counted("event seen(id: key, amount: int) " + rule, budget)) {
+      for (int i = 0; i < 20_000; i++) {
+        driver.emit(i * MILLISECOND, "seen", "id", uuid(i % 10_000), "amount", 1L);
+        if (i % 1000 == 999) {
+          driver.advance(i * MILLISECOND);
+        }
+      }
+      return driver.engine.bytes();
     }
   }
 
