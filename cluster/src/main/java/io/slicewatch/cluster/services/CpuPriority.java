@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.services;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -29,12 +31,24 @@ public final class CpuPriority {
   private volatile boolean wasEverShort;
   private volatile long shortNs;
 
+  /** When each leading copy was last short, unless it has caught up since. */
+  private final Map<Long, Long> shortNsByCopy = new ConcurrentHashMap<>();
+
   /** Takes the event time that a leading copy's turn left undone, and its share of a core. */
-  public void leadingTurnEnded(long backlogNs, double cores, long nowNs) {
+  public void leadingTurnEnded(long copy, long backlogNs, double cores, long nowNs) {
     if (backlogNs > BEHIND_NS && cores < WHOLE_CORE) {
       shortNs = nowNs;
       wasEverShort = true;
+      shortNsByCopy.put(copy, nowNs);
     }
+  }
+
+  /**
+   * A copy is on time, and has nothing left to do. Spare work may have been all that held it up,
+   * and would leave the core idle if it went on resting.
+   */
+  public void caughtUp(long copy) {
+    shortNsByCopy.remove(copy);
   }
 
   /** Whether a leading copy has just been short of CPU. */
@@ -44,6 +58,10 @@ public final class CpuPriority {
 
   /** How long spare work should rest, after a turn that took so long. */
   public long restNs(long turnNs, long nowNs) {
-    return isShortOfCpu(nowNs) ? Math.min(RESTS_A_TURN * turnNs, LONGEST_REST_NS) : 0;
+    if (!isShortOfCpu(nowNs)) {
+      return 0;
+    }
+    shortNsByCopy.values().removeIf(atNs -> nowNs - atNs >= SHORTAGE_NS);
+    return shortNsByCopy.isEmpty() ? 0 : Math.min(RESTS_A_TURN * turnNs, LONGEST_REST_NS);
   }
 }

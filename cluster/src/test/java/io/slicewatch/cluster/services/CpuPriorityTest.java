@@ -2,7 +2,6 @@ package io.slicewatch.cluster.services;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class CpuPriorityTest {
@@ -12,19 +11,19 @@ class CpuPriorityTest {
 
   @Test
   void spareWorkRunsFlatOutWhileTheLeadingCopiesKeepUp() {
-    node.leadingTurnEnded(100 * MS, 0.4, 0);
+    node.leadingTurnEnded(1, 100 * MS, 0.4, 0);
     assertThat(node.restNs(20 * MS, MS)).isZero();
   }
 
   @Test
   void aLeadingCopyThatHasACoreToItselfHoldsNobodyUp() {
-    node.leadingTurnEnded(5_000 * MS, 0.95, 0);
+    node.leadingTurnEnded(1, 5_000 * MS, 0.95, 0);
     assertThat(node.restNs(20 * MS, MS)).isZero();
   }
 
   @Test
   void spareWorkRestsWhileALeadingCopyIsShortOfCpuAndNoLonger() {
-    node.leadingTurnEnded(500 * MS, 0.4, 0);
+    node.leadingTurnEnded(1, 500 * MS, 0.4, 0);
     assertThat(node.restNs(20 * MS, MS)).isEqualTo(300 * MS);
     assertThat(node.restNs(5_000 * MS, MS)).isEqualTo(2_000 * MS);
     assertThat(node.restNs(20 * MS, 700 * MS)).isZero();
@@ -32,12 +31,21 @@ class CpuPriorityTest {
 
   /** On a small node a tick takes two passes, and the collector a fifth of the time. */
   @Test
-  @KnownBug("N8151")
   void aLeadingCopyThatEndsEachTicksBacklogLeavesTimeForATwin() {
     for (long tickNs = 0; tickNs <= 60_000 * MS; tickNs += 400 * MS) {
-      node.leadingTurnEnded(200 * MS, 0.8, tickNs);
+      node.leadingTurnEnded(1, 200 * MS, 0.8, tickNs);
+      node.caughtUp(1);
     }
 
     assertThat(node.restNs(20 * MS, 60_300 * MS)).isZero();
+  }
+
+  @Test
+  void butNotWhileAnotherIsStillShort() {
+    node.leadingTurnEnded(1, 500 * MS, 0.4, 0);
+    node.leadingTurnEnded(2, 500 * MS, 0.4, 0);
+    node.caughtUp(1);
+
+    assertThat(node.restNs(20 * MS, MS)).isEqualTo(300 * MS);
   }
 }
