@@ -75,6 +75,7 @@ public sealed interface ControlMessage extends Message {
    * @param passingBytes see {@link DiskRoom}. Release 0.4.0 leaves it out
    * @param isSaturated whether its cores have no idle time. Release 0.4.0 leaves it out too
    * @param forStatesBytes see {@link DiskRoom#forStatesBytes}. It is null from release 0.4.0
+   * @param lacksKeptCopies whether kept events that it has may be on no other node
    */
   record Health(
       long roomBytes,
@@ -90,7 +91,8 @@ public sealed interface ControlMessage extends Message {
       boolean diskIsSlow,
       long passingBytes,
       boolean isSaturated,
-      @Nullable Long forStatesBytes) {
+      @Nullable Long forStatesBytes,
+      boolean lacksKeptCopies) {
     DiskRoom room() {
       return new DiskRoom(roomBytes, passingBytes);
     }

@@ -24,6 +24,9 @@ public record ControllerStatus(
 
   public static final int NO_LEADER = -1;
 
+  /** Starts the reason of a wait that may last for good, while everything has two copies. */
+  public static final String LOW_DISKS = "balancing waits for disk space on ";
+
   /**
    * Something that holds the cluster up, or leaves it with less than two copies.
    *

@@ -12,6 +12,7 @@ import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.map.ShardCopy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,7 +79,7 @@ final class ControllerWaits {
     addShards(map, waits);
     addUnproven(map, proven, waits);
     if (!lowDisks.isEmpty()) {
-      waits.add(new Wait(lowDisks, "balancing waits for disk space on " + nodes(lowDisks), ""));
+      waits.add(new Wait(lowDisks, ControllerStatus.LOW_DISKS + nodes(lowDisks), ""));
     }
     LogPlacement placement = new LogPlacement(map.members());
     long together =
@@ -138,6 +139,11 @@ final class ControllerWaits {
                 shortage.node(),
                 Math.max(0, shortage.roomBytes()) >> 20);
     return new Wait(List.of(shortage.node()), reason, "");
+  }
+
+  static Optional<Wait> ofKeptEvents(List<Integer> holders) {
+    String reason = "kept events on " + nodes(holders) + " are getting their second copies";
+    return holders.isEmpty() ? Optional.empty() : Optional.of(new Wait(holders, reason, ""));
   }
 
   static Wait ofParted(int node) {

@@ -427,6 +427,7 @@ final class Requests {
     keeper.whyNoTime().ifPresent(why -> waits.add(new ControllerStatus.Wait(List.of(), why, "")));
     liveness.parted().stream().map(ControllerWaits::ofParted).forEach(waits::add);
     upkeep.shortages().stream().limit(1).map(ControllerWaits::of).forEach(waits::add);
+    ControllerWaits.ofKeptEvents(upkeep.lackingKeptCopies(map)).ifPresent(waits::add);
     waits.addAll(
         ControllerWaits.of(
             map, changes.awaited(map), List.copyOf(history.lowDisks()), checkpoints::isProven));

@@ -84,6 +84,7 @@ public final class EventKeeper implements Actor {
   private final KeptHandover repair;
   private final TailKeeper tails;
   private final KeptExtents extents;
+  private final LostDiskWatch lostDisks = new LostDiskWatch();
 
   /** Of the lanes whose primary is here. */
   private final Map<Integer, KeptCensus> censusByLane = new TreeMap<>();
@@ -131,6 +132,7 @@ public final class EventKeeper implements Actor {
   public void start() {
     sweep();
     keepTails();
+    lostDisks.started(map.member(context.self().node()), !bytesByFile.isEmpty());
     context.every(
         SWEEP_NS,
         () -> {
@@ -138,8 +140,18 @@ public final class EventKeeper implements Actor {
           sweep();
           syncLeftFiles();
           handOn();
+          if (lostDisks.tick()) {
+            compareCopies();
+          }
+          noteRepair();
         });
     context.every(ROUND_NS, this::compareCopies);
+  }
+
+  private void noteRepair() {
+    boolean mayBeAlone =
+        lostDisks.hurries() && !bytesByFile.isEmpty() && map.level() >= Release.FOURTH_LEVEL;
+    keeping.setLacksCopies(mayBeAlone || !alone.isEmpty());
   }
 
   private void compareCopies() {
@@ -218,7 +230,11 @@ public final class EventKeeper implements Actor {
         turns++;
         wanted.files.forEach(file -> alone.putIfAbsent(file, turns));
       }
-      case MapUpdate update -> map = update.map();
+      case MapUpdate update -> {
+        lostDisks.mapChanged(map, update.map());
+        map = update.map();
+        noteRepair();
+      }
       default -> {}
     }
   }

@@ -20,6 +20,7 @@ public final class Keeping {
   private final Queue<KeptFile> unsynced = new ConcurrentLinkedQueue<>();
   private volatile boolean hasFiles = true;
   private volatile boolean keepsTails;
+  private volatile boolean lacksCopies;
 
   /** By lane, the last unbroken run that its writer has synced. */
   private final Map<Integer, Run> synced = new ConcurrentHashMap<>();
@@ -90,6 +91,15 @@ public final class Keeping {
   /** Whether the node may have events that a drain must hand on. */
   public boolean holdsEvents() {
     return hasFiles || isWriting();
+  }
+
+  /** Whether some of the node's files may be on no other, and are being looked for or copied. */
+  public boolean lacksCopies() {
+    return lacksCopies;
+  }
+
+  void setLacksCopies(boolean lacks) {
+    lacksCopies = lacks;
   }
 
   void setHasFiles(boolean any) {

@@ -120,6 +120,7 @@ final class HealthCheck {
         diskIsSlow,
         room.passingBytes(),
         context.coreUse().isSaturated(),
-        room.forStatesBytes(budget.yieldingBytes()));
+        room.forStatesBytes(budget.yieldingBytes()),
+        keeping.lacksCopies());
   }
 }

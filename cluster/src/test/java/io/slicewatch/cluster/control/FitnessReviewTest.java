@@ -56,6 +56,6 @@ class FitnessReviewTest {
   private static ControlMessage.Health health(boolean isSlow, List<Integer> foundSlow) {
     return new ControlMessage.Health(
         1 << 30, false, false, List.of(), List.of(), foundSlow, List.of(), isSlow, false, false,
-        false, 0, false, null);
+        false, 0, false, null, false);
   }
 }

@@ -23,8 +23,18 @@ public final class Room {
 
   private long usedBytes;
 
+  /** What the maps' entries would take in a snapshot, and what snapshots' pieces do take. */
+  long entryBytes;
+
+  long savedBytes;
+
   public long usedBytes() {
     return usedBytes;
+  }
+
+  /** Returns about how much more would be in use if a snapshot had just been taken. */
+  public long unsavedBytes() {
+    return Math.max(0, entryBytes - savedBytes);
   }
 
   /** Memory of the system's, which can grow where it is. Running this gives it back. */

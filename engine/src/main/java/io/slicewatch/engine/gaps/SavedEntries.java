@@ -81,6 +81,7 @@ public final class SavedEntries {
   private void endPiece() {
     if (piece.size() > 0) {
       pieces.add(room.new Area(piece.size()));
+      room.savedBytes += piece.size();
       pieces.getLast().putBytes(0, piece.toArray());
       piece.clear();
     }
@@ -102,8 +103,13 @@ public final class SavedEntries {
       return held.isEmpty() ? null : readPages(held.getFirst());
     }
     byte[] bytes = area.getBytes(0, (int) area.size());
-    area.free();
+    free(area);
     return bytes;
+  }
+
+  private void free(Room.Area area) {
+    room.savedBytes -= area.size();
+    area.free();
   }
 
   private byte[] readBundles(Piled from) {
@@ -138,7 +144,7 @@ public final class SavedEntries {
 
   /** Frees the pieces that were not taken. */
   public void close() {
-    pieces.forEach(Room.Area::free);
+    pieces.forEach(this::free);
     pieces.clear();
     for (Held each : held) {
       Arrays.stream(each.pages.stream().toArray())

@@ -35,6 +35,9 @@ final class Slots {
   /** A filter has four bytes for each hash up to this many words, and never less than one. */
   private static final int ROOMY_FILTER_WORDS = 1024;
 
+  /** In a snapshot, an entry has about this much beside its keys and value. */
+  private static final int SAVED_HEAD_BYTES = 12;
+
   private static final int WARMED_BYTES = 6 * Memory.LINE_BYTES;
 
   private final Room room;
@@ -219,7 +222,7 @@ final class Slots {
     put(slot, VALUE_LENGTH, value.length);
     put(slot, FINGERPRINT, fingerprint);
     fingerprintSum += fingerprint;
-    liveBytes += bytes;
+    count(bytes, 1);
     settle(slot, size++);
     data.putBytes(dataOf(slot), binding.keys());
     data.putBytes(dataOf(slot) + binding.keys().length, value);
@@ -242,7 +245,7 @@ final class Slots {
   boolean overwrite(int slot, byte[] value, long dueNs, int fingerprint) {
     int spare = bytesOf(slot) - padded(get(slot, KEY_LENGTH) + value.length);
     if (spare >= 0) {
-      liveBytes -= spare;
+      count(-spare, 0);
       fingerprintSum += (long) fingerprint - get(slot, FINGERPRINT);
       put(slot, FINGERPRINT, fingerprint);
       put(slot, VALUE_LENGTH, value.length);
@@ -259,7 +262,7 @@ final class Slots {
     for (int index = 0; index < indexes; index++) {
       unlink(slot, index);
     }
-    liveBytes -= bytesOf(slot);
+    count(-bytesOf(slot), -1);
     fingerprintSum -= get(slot, FINGERPRINT);
     int last = at(--size);
     if (last != slot) {
@@ -268,7 +271,13 @@ final class Slots {
     }
   }
 
+  private void count(long moreBytes, int moreEntries) {
+    liveBytes += moreBytes;
+    room.entryBytes += moreBytes + (long) SAVED_HEAD_BYTES * moreEntries;
+  }
+
   void free() {
+    count(-liveBytes, -size);
     List.of(slots, chains, order, data, filter).forEach(Room.Area::free);
   }
 

@@ -372,6 +372,11 @@ public final class Lookups implements Lookahead {
     return room.usedBytes();
   }
 
+  /** See {@link Room#unsavedBytes}. */
+  public long unsavedBytes() {
+    return room.unsavedBytes();
+  }
+
   /** Frees what is held. */
   public void close() {
     byRule.values().forEach(RuleLookups::close);

@@ -29,6 +29,7 @@ public final class MemoryBudget {
   private final AtomicLong heapBytes = new AtomicLong();
   private final AtomicLong stateBytes = new AtomicLong();
   private final AtomicLong residentBytes = new AtomicLong();
+  private final AtomicLong unsavedBytes = new AtomicLong();
   private final AtomicLong lentBytes = new AtomicLong();
   private final AtomicLong thaws = new AtomicLong();
   private final AtomicLong tileBytes = new AtomicLong();
@@ -69,17 +70,22 @@ public final class MemoryBudget {
     return stateBytes.get() > bytes / 2;
   }
 
-  /**
-   * Tells whether windows and look-ups must leave their maps, busy or not, which makes their steps
-   * many times dearer. They cannot wait until memory is full, since a map grows by half at once.
-   */
-  public boolean isShortForMaps() {
-    return stateBytes.get() > bytes - bytes / 4;
+  /** Records a change in what snapshots of windows and look-ups would add to the state. */
+  public void addUnsaved(long change) {
+    unsavedBytes.addAndGet(change);
   }
 
-  /** Tells whether a state that is not needed may stay, since it pushes no other towards the disk. */
+  /**
+   * Tells whether windows and look-ups must leave their maps, busy or not, which makes their steps
+   * many times dearer. They cannot wait until memory is full, since a snapshot copies the maps.
+   */
+  public boolean isShortForMaps() {
+    return stateBytes.get() + unsavedBytes.get() > bytes;
+  }
+
+  /** Tells whether a state that is not needed may stay, since nothing is about to go to disk. */
   public boolean hasRoomToSpare() {
-    return stateBytes.get() < bytes / 3 * 2
+    return stateBytes.get() + unsavedBytes.get() < bytes - bytes / 8
         && heapBytes.get() < mostHeapBytes - mostHeapBytes / 4;
   }
 

@@ -102,6 +102,7 @@ public final class RowEngine implements Engine {
     this.others = new DoubtAnswers(races, windows, lookups);
     store.doubtBytes =
         () -> watchedRules.hooks.bytes() + races.bytes() + windows.bytes() + lookups.bytes();
+    store.unsavedBytes = () -> windows.unsavedBytes() + lookups.unsavedBytes();
     Stepper stepper =
         new Stepper(
             store,

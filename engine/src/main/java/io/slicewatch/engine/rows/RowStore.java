@@ -70,6 +70,9 @@ final class RowStore implements AutoCloseable {
   /** What reasoning about gaps takes, which counts against the same budget. */
   LongSupplier doubtBytes = () -> 0;
 
+  /** See {@link io.slicewatch.engine.memory.MemoryBudget#addUnsaved}. */
+  LongSupplier unsavedBytes = () -> 0;
+
   private @Nullable RowPage[] byId = new RowPage[8];
   private int pageObjects;
   private @Nullable Frame scratchFrame;

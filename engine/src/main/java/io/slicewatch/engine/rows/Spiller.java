@@ -41,6 +41,7 @@ final class Spiller {
   private long reportedStateBytes;
   private long reportedResidentBytes;
   private long reportedHeapBytes;
+  private long reportedUnsavedBytes;
   private long periodEndNs = Long.MIN_VALUE;
   private int pagesSeen;
   private int hand;
@@ -117,6 +118,7 @@ final class Spiller {
     if (budget != null) {
       budget.add(-reportedStateBytes, -reportedResidentBytes);
       budget.addHeap(-reportedHeapBytes);
+      budget.addUnsaved(-reportedUnsavedBytes);
     }
   }
 
@@ -165,6 +167,11 @@ final class Spiller {
     if (heapBytes != reportedHeapBytes) {
       shared.addHeap(heapBytes - reportedHeapBytes);
       reportedHeapBytes = heapBytes;
+    }
+    long unsavedBytes = store.unsavedBytes.getAsLong();
+    if (unsavedBytes != reportedUnsavedBytes) {
+      shared.addUnsaved(unsavedBytes - reportedUnsavedBytes);
+      reportedUnsavedBytes = unsavedBytes;
     }
     reportedStateBytes = stateBytes;
     reportedResidentBytes = residentBytes;

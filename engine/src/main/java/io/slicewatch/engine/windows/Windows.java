@@ -218,6 +218,11 @@ public final class Windows {
     return room.usedBytes();
   }
 
+  /** See {@link Room#unsavedBytes}. */
+  public long unsavedBytes() {
+    return room.unsavedBytes();
+  }
+
   /** Frees what is held. */
   public void close() {
     byRule.values().forEach(windows -> windows.map.clear());

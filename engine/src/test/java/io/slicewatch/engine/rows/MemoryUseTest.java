@@ -2,12 +2,15 @@ package io.slicewatch.engine.rows;
 
 import static io.slicewatch.engine.EngineDriver.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.sun.management.ThreadMXBean;
 import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RuleStats;
+import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.memory.HeapTileFiles;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.wire.Keys;
@@ -65,6 +68,19 @@ class MemoryUseTest {
         var open: int = 0
         state start { on hold set open = open + 1  on capture set open = open - 1 }
       }
+      """;
+
+  private static final String WINDOW =
+      """
+      rule limit per id {
+        window all = sum(seen.amount) in any 1h
+        state start { on seen if all > 9 fail "much" }
+      }
+      """;
+  private static final String LOOKUP =
+      """
+      event closed(id: key) with amount from last seen by id within 1h
+      rule limit per id { state start { on closed if amount > 9 fail "much" } }
       """;
 
   private final HeapTileFiles files = new HeapTileFiles();
@@ -408,11 +424,7 @@ class MemoryUseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "rule limit per id { window all = sum(seen.amount) in any 1h state start { on seen if all > 9 fail \"much\" } }",
-        "LOOKUP"
-      })
+  @ValueSource(strings = {WINDOW, LOOKUP})
   void busyWindowsAndLookUpsStayInTheirMapsForAsLongAsASpareStateMay(String rule) {
     MemoryBudget budget = new MemoryBudget(1024 * MIB);
     long roomyBytes = bytesOfMaps(rule, budget);
@@ -422,20 +434,52 @@ class MemoryUseTest {
     }
     assertThat(bytesOfMaps(rule, budget)).isEqualTo(roomyBytes);
 
-    budget.add(128 * MIB, 128 * MIB);
+    budget.add(129 * MIB, 129 * MIB);
     assertThat(bytesOfMaps(rule, budget)).isNotEqualTo(roomyBytes);
   }
 
-  private long bytesOfMaps(String rule, MemoryBudget budget) {
-    try (EngineDriver driver = counted("event seen(id: key, amount: int) " + rule, budget)) {
-      for (int i = 0; i < 20_000; i++) {
-        driver.emit(i * MILLISECOND, "seen", "id", uuid(i % 10_000), "amount", 1L);
-        if (i % 1000 == 999) {
-          driver.advance(i * MILLISECOND);
-        }
+  @Test
+  void theRoomForASnapshotOfWindowsIsKeptOnceWhetherOrNotOneIsTaken() {
+    MemoryBudget budget = new MemoryBudget(1024 * MIB);
+    long beforeBytes = bytesUntilShort(budget);
+    try (EngineDriver driver = withMaps(WINDOW, budget)) {
+      long leftBytes = bytesUntilShort(budget);
+      long savedBytes = driver.snapshot().stream().mapToLong(chunk -> chunk.length).sum();
+      assertThat(beforeBytes - leftBytes - budget.residentBytes())
+          .isCloseTo(savedBytes, withinPercentage(20));
+
+      try (Snapshot _ = driver.engine.snapshot(PositionRange.ALL)) {
+        driver.advance(21 * SECOND);
+        assertThat(bytesUntilShort(budget)).isCloseTo(leftBytes, within(savedBytes / 5));
       }
+    }
+    assertThat(bytesUntilShort(budget)).isEqualTo(beforeBytes);
+  }
+
+  private static long bytesUntilShort(MemoryBudget budget) {
+    long bytes = 0;
+    for (; !budget.isShortForMaps(); bytes += 4096) {
+      budget.add(4096, 0);
+    }
+    budget.add(-bytes, 0);
+    return bytes;
+  }
+
+  private long bytesOfMaps(String rule, MemoryBudget budget) {
+    try (EngineDriver driver = withMaps(rule, budget)) {
       return driver.engine.bytes();
     }
+  }
+
+  private EngineDriver withMaps(String rule, MemoryBudget budget) {
+    EngineDriver driver = counted("event seen(id: key, amount: int) " + rule, budget);
+    for (int i = 0; i < 20_000; i++) {
+      driver.emit(i * MILLISECOND, "seen", "id", uuid(i % 10_000), "amount", 1L);
+      if (i % 1000 == 999) {
+        driver.advance(i * MILLISECOND);
+      }
+    }
+    return driver;
   }
 
   @Test

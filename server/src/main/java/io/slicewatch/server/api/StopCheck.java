@@ -65,6 +65,7 @@ record StopCheck(boolean safe, List<String> reasons) {
     partners.remove(node);
     StatusWaits.of(survey, List.of(), List.of()).stream()
         .filter(wait -> !Collections.disjoint(wait.nodes(), partners) || survey.hearsOtherRelease())
+        .filter(wait -> !wait.reason().startsWith(ControllerStatus.LOW_DISKS))
         .forEach(wait -> reasons.add(wait.reason()));
     return new StopCheck(reasons.isEmpty(), reasons.stream().distinct().toList());
   }

@@ -3,6 +3,7 @@ package io.slicewatch.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
+import io.slicewatch.cluster.control.ControllerStatus.Wait;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -36,6 +37,18 @@ class RestingTwinTest {
         .noneMatch(each -> each.contains("twin"));
     assertThat(StopCheck.of(survey(status(FIRST, 2), status(SECOND, 1)), 1).reasons())
         .noneMatch(each -> each.contains("twin"));
+  }
+
+  /** That wait ends only with more disk, so a rolling restart would never go on. */
+  @Test
+  void butItCanThoughBalancingWaitsForTheTwinsDisk() {
+    String low = ControllerStatus.LOW_DISKS + "node 0";
+    String full = "node 0 has no room on its disk";
+    List<Wait> waits = List.of(new Wait(List.of(0), low, ""), new Wait(List.of(0), full, ""));
+
+    assertThat(StopCheck.of(survey(Map.of(), Map.of(), waits), 1).reasons())
+        .contains(full)
+        .doesNotContain(low);
   }
 
   @Test
@@ -112,6 +125,10 @@ class RestingTwinTest {
   }
 
   private static Survey survey(Map<Long, ShardStatus> shards, Map<Long, Long> busyJudgedNs) {
+    return survey(shards, busyJudgedNs, List.of());
+  }
+
+  private static Survey survey(Map<Long, ShardStatus> shards, Map<Long, Long> busyJudgedNs, List<Wait> waits) {
     NodeServices services =
         new NodeServices(0, new BacklogInStatusTest(), 1, 1L << 30, new Programs());
     ClusterMap map =
@@ -127,7 +144,7 @@ class RestingTwinTest {
         map,
         false,
         List.of(),
-        new ControllerStatus(0, 1, List.of(), List.of(), List.of(), 0),
+        new ControllerStatus(0, 1, waits, List.of(), List.of(), 0),
         Map.of(),
         Map.of(),
         List.of(),

@@ -3,6 +3,7 @@ package io.slicewatch.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
+import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.kept.Backtest;
 import io.slicewatch.cluster.kept.Declared;
@@ -214,6 +215,32 @@ class KeptEventsTest extends ClusterScenario {
     run(7 * 60_000);
 
     assertWholeWithoutAnyOneNode();
+  }
+
+  @Test
+  void statusWaitsForThatOnceTheDiskIsKnownToBeGone() {
+    keepFor(Duration.ofHours(1));
+    operator.join();
+    trade(100);
+    Host lost = world.host(cluster.map().lanes().getFirst().primary().node());
+    lost.losePower();
+    trade(100);
+    run(20_000);
+    operator.await(new OperatorRequest.Drain(lost.id(), false));
+    assertThat(world.runUntil(() -> cluster.map().member(lost.id()) == null, Duration.ofMinutes(1)))
+        .isTrue();
+    run(2000);
+
+    for (int second = 0; !waits().isEmpty(); second++) {
+      assertThat(second).as("seconds of %s", waits()).isLessThan(120);
+      run(1000);
+    }
+
+    assertWholeWithoutAnyOneNode();
+  }
+
+  private List<ControllerStatus.Wait> waits() {
+    return ((ControllerStatus) operator.await(new OperatorRequest.GetStatus()).orElseThrow()).waits();
   }
 
   @Test
