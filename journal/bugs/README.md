@@ -905,6 +905,8 @@ read only by its author.
 | [N8461](N8461-a-suspension-that-frees-nothing.md) | fixed | a rule that had filled the disks and the memory was suspended, and freed neither |
 | [N8462](N8462-alerts-are-late-after-an-allowed-stop.md) | open | just after a burst, alerts were late after a stop that `can-stop` had allowed |
 | [N8463](N8463-a-replacement-fills-a-small-disk.md) | fixed | a lost copy was rebuilt on a disk that is too small, and all intake stopped |
+| [N8850](N8850-replacing-disks-loses-kept-events.md) | fixed | replacing each machine's disk in turn lost all kept events |
+| [N8851](N8851-can-stop-waits-for-a-low-disk.md) | fixed | `can-stop --wait` never returned while a partner's disk was low |
 | [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
