@@ -14,7 +14,11 @@ import org.junit.jupiter.api.Test;
 class LostDiskWatchTest {
   private static final Member OLD = Member.of(0, "node-0", "m0", 1, 1 << 30).withFolder(1);
   private static final Member NEW = OLD.withFolder(2).heardAs(OLD, Release.FOURTH_LEVEL);
-  private static final ClusterMap MAP = ClusterMap.empty(Settings.defaults(1)).with(OLD).with(LogChain.create(LogChain.VERDICTS, 0, List.of(0, 1))).with(LogChain.create(0, 0, List.of(0, 1)));
+  private static final ClusterMap MAP =
+      ClusterMap.empty(Settings.defaults(1))
+          .with(OLD)
+          .with(LogChain.create(LogChain.VERDICTS, 0, List.of(0, 1)))
+          .with(LogChain.create(0, 0, List.of(0, 1)));
 
   private final LostDiskWatch watch = new LostDiskWatch();
 

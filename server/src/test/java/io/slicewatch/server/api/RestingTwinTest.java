@@ -128,7 +128,8 @@ class RestingTwinTest {
     return survey(shards, busyJudgedNs, List.of());
   }
 
-  private static Survey survey(Map<Long, ShardStatus> shards, Map<Long, Long> busyJudgedNs, List<Wait> waits) {
+  private static Survey survey(
+      Map<Long, ShardStatus> shards, Map<Long, Long> busyJudgedNs, List<Wait> waits) {
     NodeServices services =
         new NodeServices(0, new BacklogInStatusTest(), 1, 1L << 30, new Programs());
     ClusterMap map =

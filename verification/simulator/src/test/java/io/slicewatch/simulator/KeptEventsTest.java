@@ -3,7 +3,6 @@ package io.slicewatch.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControllerStatus;
-import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.kept.Backtest;
 import io.slicewatch.cluster.kept.Declared;
@@ -240,7 +239,8 @@ class KeptEventsTest extends ClusterScenario {
   }
 
   private List<ControllerStatus.Wait> waits() {
-    return ((ControllerStatus) operator.await(new OperatorRequest.GetStatus()).orElseThrow()).waits();
+    return ((ControllerStatus) operator.await(new OperatorRequest.GetStatus()).orElseThrow())
+        .waits();
   }
 
   @Test
