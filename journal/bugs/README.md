@@ -908,6 +908,8 @@ read only by its author.
 | [N8461](N8461-a-suspension-that-frees-nothing.md) | fixed | a rule that had filled the disks and the memory was suspended, and freed neither |
 | [N8462](N8462-alerts-are-late-after-an-allowed-stop.md) | open | just after a burst, alerts were late after a stop that `can-stop` had allowed |
 | [N8463](N8463-a-replacement-fills-a-small-disk.md) | fixed | a lost copy was rebuilt on a disk that is too small, and all intake stopped |
+| [N8850](N8850-replacing-disks-loses-kept-events.md) | fixed | replacing each machine's disk in turn lost all kept events |
+| [N8851](N8851-can-stop-waits-for-a-low-disk.md) | fixed | `can-stop --wait` never returned while a partner's disk was low |
 | [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
@@ -940,6 +942,7 @@ read only by its author.
 | [N8721](N8721-old-verdicts-kept-tiles-off-a-disk.md) | fixed | a rule was suspended while old verdicts held the disk |
 | [N8900](N8900-an-early-bound-counts-as-a-late-one.md) | open | a timer's early bound counts as a late one, so a true timeout just before a gap is withdrawn |
 | [N8901](N8901-a-backlog-behind-a-retry-is-blamed.md) | fixed | an event that was queued behind a prompt retry was blamed |
+| [N8903](N8903-a-dead-script-is-a-gap-though-its-copy-is-sent.md) | fixed | a dead script that had never been heard was a `died` gap, though all its events were sent |
 | [N8902](N8902-wrong-times-that-withdrew-nothing.md) | fixed | wrong times that were told late withdrew too little, and too much |
 | [N8722](N8722-an-empty-fetch-counted-as-a-loss.md) | fixed | Kafka's audit took an empty answer for a loss, or failed on it |
 | [N8800](N8800-a-drain-drops-a-cut-off-nodes-events.md) | fixed | a drain dropped the kept events of a node that was cut off for 4 s |
