@@ -217,6 +217,33 @@ class KeptEventsTest extends ClusterScenario {
   }
 
   @Test
+  void statusWaitsForThatOnceTheDiskIsKnownToBeGone() {
+    keepFor(Duration.ofHours(1));
+    operator.join();
+    trade(100);
+    Host lost = world.host(cluster.map().lanes().getFirst().primary().node());
+    lost.losePower();
+    trade(100);
+    run(20_000);
+    operator.await(new OperatorRequest.Drain(lost.id(), false));
+    assertThat(world.runUntil(() -> cluster.map().member(lost.id()) == null, Duration.ofMinutes(1)))
+        .isTrue();
+    run(2000);
+
+    for (int second = 0; !waits().isEmpty(); second++) {
+      assertThat(second).as("seconds of %s", waits()).isLessThan(120);
+      run(1000);
+    }
+
+    assertWholeWithoutAnyOneNode();
+  }
+
+  private List<ControllerStatus.Wait> waits() {
+    return ((ControllerStatus) operator.await(new OperatorRequest.GetStatus()).orElseThrow())
+        .waits();
+  }
+
+  @Test
   void noneIsMadeWhileBothAreThere() {
     // One node may have heard an entry later than the other that events are to be kept.
     List<String> first = keptPaths();
