@@ -16,6 +16,7 @@ Containers come and go in a folder that has no logs, so there every change is a 
 **Test.** `LogFilesTest.aLogThatComesAndGoesWhileTheAgentIsDownIsAGap`, and in `UnseenLogsTest`, `aContainerThatComesAndGoesIsAGapWhateverElseChanges` and `soIsALogBesideOthers`.
 
 **Cost.** One `stat` for each folder in each listing. A container that starts while the agent is down, or any other file that is made or removed in such a folder, makes that absence a gap.
+So does a file that is replaced there, as Docker may do with a container's state. Only the agent's own folder is left out.
 
 **Left, with a proof.** Take two runs while the agent is down. In one, `app.log` is rotated by renaming. In the other, `job.log` is first written and removed beside it.
 The rotation sets the folder's times in both. Linux keeps no count of a folder's changes that a program may read, and ext4 gives the freed inode to the next file, so the two leave the same names, inodes, times and bytes.

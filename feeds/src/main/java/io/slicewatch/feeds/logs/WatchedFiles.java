@@ -68,6 +68,10 @@ final class WatchedFiles implements AutoCloseable {
   }
 
   private final FilePatterns patterns;
+
+  /** A pattern may lead through it, and it changes after each look. */
+  private final Path stateFolder;
+
   private final Supplier<DeletedFiles> searchOfProcesses;
   private final LongSupplier nanoTime;
   private final Map<String, WatchedFile> files = new LinkedHashMap<>();
@@ -94,10 +98,12 @@ final class WatchedFiles implements AutoCloseable {
 
   WatchedFiles(
       FilePatterns patterns,
+      Path stateFolder,
       Supplier<DeletedFiles> searchOfProcesses,
       Seen before,
       LongSupplier nanoTime) {
     this.patterns = patterns;
+    this.stateFolder = stateFolder;
     this.searchOfProcesses = searchOfProcesses;
     this.nanoTime = nanoTime;
     this.unmarked = new ArrayList<>(before.files);
@@ -163,7 +169,7 @@ final class WatchedFiles implements AutoCloseable {
       String place = PathText.of(folder);
       FolderStamp last = folders.get(place);
       FolderStamp now = FolderStamp.of(folder, isLog, last);
-      if (now != null) {
+      if (now != null && !folder.equals(stateFolder)) {
         stamps.put(place, now);
         if (wasUnwatched
             && last != null

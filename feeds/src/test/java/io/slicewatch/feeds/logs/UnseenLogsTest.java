@@ -48,6 +48,23 @@ class UnseenLogsTest {
     isAGap("shop/job.log", "rm shop/job.log; mv shop/app.log shop/app.log.1; touch shop/app.log");
   }
 
+  @Test
+  void theAgentsOwnStateIsNoSuchChange() throws IOException {
+    rig.close();
+    Files.createSymbolicLink(rig.logs.resolve("state"), rig.state);
+    rig.run();
+    rig.gaps.clear();
+    for (int key = 0; key < 3; key++) {
+      rig.awaitTick();
+      rig.write("shop/app.log", rig.event(key));
+      var _ = rig.step();
+      rig.close();
+    }
+    rig.run();
+
+    assertThat(rig.gaps).isEmpty();
+  }
+
   private void isAGap(String log, String then) throws IOException {
     rig.close();
     long writtenNs = rig.nowNs;
