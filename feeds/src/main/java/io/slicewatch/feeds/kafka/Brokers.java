@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.kafka;
 
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -132,6 +134,23 @@ final class Brokers implements AutoCloseable {
   /** Under the second that {@link PartitionProgress} takes for an outage. */
   private static final int PING_MS = 700;
 
+  private static final Executor SOON =
+      CompletableFuture.delayedExecutor(20, MILLISECONDS, Thread::startVirtualThread);
+
+  // In place of a time, as in Kafka's protocol.
+  private static final long LATEST = -1;
+  private static final long EARLIEST = -2;
+
+  private record Moment(TopicPartition partition, long timeMs) {
+    OffsetSpec spec() {
+      return timeMs == LATEST
+          ? OffsetSpec.latest()
+          : timeMs == EARLIEST ? OffsetSpec.earliest() : OffsetSpec.forTimestamp(timeMs);
+    }
+  }
+
+  private record Kept(String group, TopicPartition partition) {}
+
   private final Admin admin;
 
   /**
@@ -147,6 +166,10 @@ final class Brokers implements AutoCloseable {
               CompletableFuture.delayedExecutor(waitNs, NANOSECONDS, Thread::startVirtualThread),
           System::nanoTime);
 
+  private final GatheredCalls<Moment, ListOffsetsResultInfo> offsets = new GatheredCalls<>(this::askForOffsets, SOON);
+  private final GatheredCalls<Kept, String> notes = new GatheredCalls<>(this::askForNotes, SOON);
+  private final GatheredCalls<String, Config> configs = new GatheredCalls<>(eachAlone(this::askForConfig), SOON);
+  private final GatheredCalls<Integer, Boolean> greetings = new GatheredCalls<>(eachAlone(this::answers), SOON);
   private final OffsetAudit audit;
   private final RareWarning lacksRight = new RareWarning(LOG);
 
@@ -204,7 +227,7 @@ final class Brokers implements AutoCloseable {
    * never give up on a frozen broker's greeting. So it must be given a live one by name.
    */
   void connectTo(Copies copies) {
-    copies.inSync.stream().map(this::answers).toList().forEach(CompletableFuture::join);
+    copies.inSync.stream().map(greetings::ask).toList().forEach(CompletableFuture::join);
   }
 
   /** Whether a partition still has every record from one offset until another. */
@@ -222,25 +245,43 @@ final class Brokers implements AutoCloseable {
 
   /** The note on a group's offset in a partition, or an empty one. */
   String noteOf(String group, TopicPartition partition) {
-    ListConsumerGroupOffsetsSpec only =
-        new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
-    OffsetAndMetadata kept =
-        of(admin.listConsumerGroupOffsets(Map.of(group, only)).partitionsToOffsetAndMetadata())
-            .join()
-            .get(partition);
-    return kept == null ? "" : kept.metadata();
+    return notes.ask(new Kept(group, partition)).join();
+  }
+
+  private Map<Kept, CompletableFuture<String>> askForNotes(Set<Kept> asked) {
+    Map<String, ListConsumerGroupOffsetsSpec> groups = new HashMap<>();
+    asked.stream()
+        .collect(Collectors.groupingBy(Kept::group, Collectors.mapping(Kept::partition, Collectors.toList())))
+        .forEach((group, some) -> groups.put(group, new ListConsumerGroupOffsetsSpec().topicPartitions(some)));
+    var result = admin.listConsumerGroupOffsets(groups);
+    return eachAlone((Kept each) ->
+            of(result.partitionsToOffsetAndMetadata(each.group))
+                .thenApply(all -> {
+                  OffsetAndMetadata kept = all.get(each.partition);
+                  return kept == null ? "" : kept.metadata();
+                }))
+        .apply(asked);
+  }
+
+  private static <K, V> Function<Set<K>, Map<K, CompletableFuture<V>>> eachAlone(
+      Function<K, CompletableFuture<V>> ask) {
+    return all -> all.stream().collect(Collectors.toMap(each -> each, ask));
+  }
+
+  private CompletableFuture<Config> askForConfig(String topic) {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    return of(admin.describeConfigs(List.of(resource)).all())
+        .thenApply(all -> all.values().iterator().next());
   }
 
   /** The epoch of a partition's leader, or -1. */
   int epoch(TopicPartition partition) {
-    return offset(partition, OffsetSpec.latest()).leaderEpoch().orElse(-1);
+    return offset(partition, LATEST).leaderEpoch().orElse(-1);
   }
 
   Policy policy(String topic) {
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     try {
-      Config config =
-          of(admin.describeConfigs(List.of(resource)).all()).join().values().iterator().next();
+      Config config = configs.ask(topic).join();
       ConfigEntry least = config.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
       return new Policy(
           least == null || least.value() == null ? 1 : Integer.parseInt(least.value()));
@@ -257,18 +298,18 @@ final class Brokers implements AutoCloseable {
   }
 
   Oldest oldest(TopicPartition partition) {
-    ListOffsetsResultInfo first = offset(partition, OffsetSpec.forTimestamp(0));
+    ListOffsetsResultInfo first = offset(partition, 0);
     return new Oldest(first.offset(), MILLISECONDS.toNanos(first.timestamp()));
   }
 
   long start(TopicPartition partition) {
-    return offset(partition, OffsetSpec.earliest()).offset();
+    return offset(partition, EARLIEST).offset();
   }
 
   /** The offset of the first record from a time on, or else of the next that will be committed. */
   long firstFrom(TopicPartition partition, long timeNs) {
-    long end = offset(partition, OffsetSpec.latest()).offset();
-    long found = offset(partition, OffsetSpec.forTimestamp(NANOSECONDS.toMillis(timeNs))).offset();
+    long end = offset(partition, LATEST).offset();
+    long found = offset(partition, Math.max(0, NANOSECONDS.toMillis(timeNs))).offset();
     return found < 0 ? end : Math.min(found, end);
   }
 
@@ -335,10 +376,23 @@ final class Brokers implements AutoCloseable {
         new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED));
   }
 
-  private ListOffsetsResultInfo offset(TopicPartition partition, OffsetSpec which) {
-    ListOffsetsOptions options = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
-    return of(admin.listOffsets(Map.of(partition, which), options).partitionResult(partition))
-        .join();
+  private ListOffsetsResultInfo offset(TopicPartition partition, long timeMs) {
+    return offsets.ask(new Moment(partition, timeMs)).join();
+  }
+
+  /** A request can name a partition only once. */
+  private Map<Moment, CompletableFuture<ListOffsetsResultInfo>> askForOffsets(Set<Moment> asked) {
+    Map<Moment, CompletableFuture<ListOffsetsResultInfo>> answers = new HashMap<>();
+    while (answers.size() < asked.size()) {
+      Map<TopicPartition, Moment> some = new HashMap<>();
+      asked.stream().filter(each -> !answers.containsKey(each)).forEach(each -> some.put(each.partition, each));
+      ListOffsetsResult result =
+          admin.listOffsets(
+              some.values().stream().collect(Collectors.toMap(Moment::partition, Moment::spec)),
+              new ListOffsetsOptions(IsolationLevel.READ_COMMITTED));
+      some.forEach((partition, each) -> answers.put(each, of(result.partitionResult(partition))));
+    }
+    return answers;
   }
 
   static <T> CompletableFuture<T> of(KafkaFuture<T> future) {

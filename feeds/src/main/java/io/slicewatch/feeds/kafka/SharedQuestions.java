@@ -80,11 +80,7 @@ final class SharedQuestions<T> {
     CompletableFuture<?>[] told =
         these.stream()
             .map(caller ->
-                Objects.requireNonNull(answers.get(caller.topic))
-                    .handle((found, failure) ->
-                        failure == null
-                            ? caller.answer.complete(found)
-                            : caller.answer.completeExceptionally(failure)))
+                GatheredCalls.pass(Objects.requireNonNull(answers.get(caller.topic)), caller.answer))
             .toArray(CompletableFuture<?>[]::new);
     // The client's own thread must not wait for this lock, whose holder may be calling it.
     var _ =

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -78,7 +79,7 @@ class OffsetAuditTest {
           while (requests.get() == 0
               && callers.stream().filter(each -> each.getState() == Thread.State.WAITING).count()
                   < 50) {
-            Thread.yield();
+            LockSupport.parkNanos(1_000_000);
           }
           requests.incrementAndGet();
           List<PartitionData> parts = new ArrayList<>();
