@@ -1,7 +1,5 @@
 package io.slicewatch.feeds.kafka;
 
-import java.util.concurrent.Executor;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -15,6 +13,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -166,10 +166,13 @@ final class Brokers implements AutoCloseable {
               CompletableFuture.delayedExecutor(waitNs, NANOSECONDS, Thread::startVirtualThread),
           System::nanoTime);
 
-  private final GatheredCalls<Moment, ListOffsetsResultInfo> offsets = new GatheredCalls<>(this::askForOffsets, SOON);
+  private final GatheredCalls<Moment, ListOffsetsResultInfo> offsets =
+      new GatheredCalls<>(this::askForOffsets, SOON);
   private final GatheredCalls<Kept, String> notes = new GatheredCalls<>(this::askForNotes, SOON);
-  private final GatheredCalls<String, Config> configs = new GatheredCalls<>(eachAlone(this::askForConfig), SOON);
-  private final GatheredCalls<Integer, Boolean> greetings = new GatheredCalls<>(eachAlone(this::answers), SOON);
+  private final GatheredCalls<String, Config> configs =
+      new GatheredCalls<>(eachAlone(this::askForConfig), SOON);
+  private final GatheredCalls<Integer, Boolean> greetings =
+      new GatheredCalls<>(eachAlone(this::answers), SOON);
   private final OffsetAudit audit;
   private final RareWarning lacksRight = new RareWarning(LOG);
 
@@ -251,8 +254,11 @@ final class Brokers implements AutoCloseable {
   private Map<Kept, CompletableFuture<String>> askForNotes(Set<Kept> asked) {
     Map<String, ListConsumerGroupOffsetsSpec> groups = new HashMap<>();
     asked.stream()
-        .collect(Collectors.groupingBy(Kept::group, Collectors.mapping(Kept::partition, Collectors.toList())))
-        .forEach((group, some) -> groups.put(group, new ListConsumerGroupOffsetsSpec().topicPartitions(some)));
+        .collect(
+            Collectors.groupingBy(
+                Kept::group, Collectors.mapping(Kept::partition, Collectors.toList())))
+        .forEach((group, some) ->
+            groups.put(group, new ListConsumerGroupOffsetsSpec().topicPartitions(some)));
     var result = admin.listConsumerGroupOffsets(groups);
     return eachAlone((Kept each) ->
             of(result.partitionsToOffsetAndMetadata(each.group))
@@ -385,7 +391,9 @@ final class Brokers implements AutoCloseable {
     Map<Moment, CompletableFuture<ListOffsetsResultInfo>> answers = new HashMap<>();
     while (answers.size() < asked.size()) {
       Map<TopicPartition, Moment> some = new HashMap<>();
-      asked.stream().filter(each -> !answers.containsKey(each)).forEach(each -> some.put(each.partition, each));
+      asked.stream()
+          .filter(each -> !answers.containsKey(each))
+          .forEach(each -> some.put(each.partition, each));
       ListOffsetsResult result =
           admin.listOffsets(
               some.values().stream().collect(Collectors.toMap(Moment::partition, Moment::spec)),

@@ -80,7 +80,8 @@ final class SharedQuestions<T> {
     CompletableFuture<?>[] told =
         these.stream()
             .map(caller ->
-                GatheredCalls.pass(Objects.requireNonNull(answers.get(caller.topic)), caller.answer))
+                GatheredCalls.pass(
+                    Objects.requireNonNull(answers.get(caller.topic)), caller.answer))
             .toArray(CompletableFuture<?>[]::new);
     // The client's own thread must not wait for this lock, whose holder may be calling it.
     var _ =

@@ -117,7 +117,9 @@ public final class LogRelay implements AutoCloseable {
     FilePatterns patterns = new FilePatterns(settings.patterns());
     this.relay = new Relay(nodes);
     this.state = new TailState(settings.stateFolder(), boot, settings.patterns());
-    this.watched = new WatchedFiles(patterns, settings.stateFolder().toRealPath(), deletedFiles, state.seen(), nanoTime);
+    this.watched =
+        new WatchedFiles(
+            patterns, settings.stateFolder().toRealPath(), deletedFiles, state.seen(), nanoTime);
     this.countedNanos = nanoTime.getAsLong();
     this.log =
         new RelayedLog(
