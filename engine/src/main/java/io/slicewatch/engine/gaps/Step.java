@@ -22,7 +22,14 @@ import org.jspecify.annotations.Nullable;
  * @param errorNs how far guards may find its time, and each stored one, to be off
  * @param isTheRows whether plain worlds take it as the rows do, so that races weigh it for those
  */
-record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeNs, Count count, long errorNs, boolean isTheRows) {
+record Step(
+    RuleShape shape,
+    int trigger,
+    Map<String, Value> fields,
+    Value timeNs,
+    Count count,
+    long errorNs,
+    boolean isTheRows) {
   static final int TIMER = -1;
 
   /** How many such steps one stands for. */
@@ -162,7 +169,10 @@ record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeN
       Expr guard = lines[i].source().guard();
       Branches branches =
           guard == null ? new Branches(untaken, null) : intervalEvaluator.test(guard, untaken);
-      if (guard != null && weighsClocks && branches.isDecided() && isTooCloseToCall(guard, untaken)) {
+      if (guard != null
+          && weighsClocks
+          && branches.isDecided()
+          && isTooCloseToCall(guard, untaken)) {
         branches = new Branches(untaken, untaken);
       }
       Facts facts = branches.ifTrue();

@@ -254,7 +254,10 @@ final class LookupTable {
    * #save}.
    */
   void inherit(LookupTable old, long editNs, Runnable relief) {
-    int[] cells = lookup.taken().stream().mapToInt(field -> InheritedLookups.indexInOld(old.lookup, field)).toArray();
+    int[] cells =
+        lookup.taken().stream()
+            .mapToInt(field -> InheritedLookups.indexInOld(old.lookup, field))
+            .toArray();
     Consumer<KeyOrigins> taker =
         kept -> {
           List<Origin> origins =

@@ -85,7 +85,9 @@ final class AlikeRacers {
 
   private static boolean failsWithin(
       Span own, Span wider, long errorNs, Predicate<Span> failsIfShifted) {
-    return failsIfShifted.test(new Span(wider.firstNs() - own.firstNs() - errorNs, wider.lastNs() - own.lastNs() + errorNs));
+    return failsIfShifted.test(
+        new Span(
+            wider.firstNs() - own.firstNs() - errorNs, wider.lastNs() - own.lastNs() + errorNs));
   }
 
   private boolean standsFor(SliceEvent other, SliceEvent event) {

@@ -30,7 +30,9 @@ final class Orders {
   /** A computed timer that starts itself may widen one scenario for ever. */
   private static final int MOST_WIDENINGS = 4;
 
-  /** Where timers start timers, or ranges are followed, each costs steps for as long as it lasts. */
+  /**
+   * Where timers start timers, or ranges are followed, each costs steps for as long as it lasts.
+   */
   private static final int MOST_RUNNING_SCENARIOS = 48;
 
   /**
@@ -53,7 +55,10 @@ final class Orders {
 
   Orders(ScenarioSteps steps) {
     this.steps = steps;
-    this.mostScenarios = steps.timersStartTimers || steps.commutation.clock.needsFollowing() ? MOST_RUNNING_SCENARIOS : MOST_SCENARIOS;
+    this.mostScenarios =
+        steps.timersStartTimers || steps.commutation.clock.needsFollowing()
+            ? MOST_RUNNING_SCENARIOS
+            : MOST_SCENARIOS;
   }
 
   /**
@@ -77,7 +82,8 @@ final class Orders {
       for (int i = 0; i < events.size(); i++) {
         if ((taken >>> i & 1) == 0 && (earlier[i] & ~taken) == 0) {
           ScenarioSet after = byTaken.computeIfAbsent(taken | 1L << i, _ -> new ScenarioSet());
-          alwaysFailing &= take(scenarios, events.get(i), byNs, firstLeftNs, after) ? -1 : ~(1L << i);
+          alwaysFailing &=
+              take(scenarios, events.get(i), byNs, firstLeftNs, after) ? -1 : ~(1L << i);
         }
       }
       Map.Entry<Long, ScenarioSet> next = byTaken.pollFirstEntry();
@@ -193,7 +199,8 @@ final class Orders {
    *
    * @param firstLeftNs the earliest stamp of the events that have yet to come
    */
-  private boolean take(List<Scenario> scenarios, SliceEvent event, long byNs, long firstLeftNs, ScenarioSet after) {
+  private boolean take(
+      List<Scenario> scenarios, SliceEvent event, long byNs, long firstLeftNs, ScenarioSet after) {
     boolean alwaysFails = true;
     for (Scenario met : meeting(scenarios, event, byNs)) {
       stepsLeft--;

@@ -161,7 +161,10 @@ final class Postponement {
     Scenario trace = start;
     for (SliceEvent event : events) {
       boolean stepsParent = parentMask != -1 && (event.route().mask() & ~parentMask) == 0;
-      if (event.isLost() || steps.isObserver(event) || stepsParent || steps.closelyFollowsChange(event)) {
+      if (event.isLost()
+          || steps.isObserver(event)
+          || stepsParent
+          || steps.closelyFollowsChange(event)) {
         return null;
       }
       for (long durationNs : durationsNs[event.trigger()]) {

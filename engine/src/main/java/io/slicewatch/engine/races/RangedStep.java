@@ -61,7 +61,8 @@ final class RangedStep {
     this.declared = rule.variables();
     this.time = time;
     this.evaluator =
-        new IntervalEvaluator(Value.between(time.firstNs(), time.lastNs()), Value.of(frame.placeOf(stampedNs)));
+        new IntervalEvaluator(
+            Value.between(time.firstNs(), time.lastNs()), Value.of(frame.placeOf(stampedNs)));
     this.isInexact = time.firstNs() != time.lastNs() || storedErrorNs > 0;
     this.facts = new Facts(read(met, storedErrorNs), fields);
   }

@@ -18,7 +18,8 @@ import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
 
 /** Answers the questions of {@code gaps} about one engine's races, windows and look-ups. */
-record DoubtAnswers(Sources sources, Races races, Windows windows, Lookups lookups) implements OtherDoubts {
+record DoubtAnswers(Sources sources, Races races, Windows windows, Lookups lookups)
+    implements OtherDoubts {
   @Override
   public RaceFacts races(int rule) {
     return races.facts(rule);

@@ -113,7 +113,9 @@ final class CostOfSumsTest {
 
     Random random = new Random(1);
     List<Stamped> events = new ArrayList<>();
-    for (long afterNs = 0; events.size() < SUMS; afterNs += 1 + (long) (666_000 * random.nextExponential())) {
+    for (long afterNs = 0;
+        events.size() < SUMS;
+        afterNs += 1 + (long) (666_000 * random.nextExponential())) {
       events.add(pay("shop" + random.nextInt(4), afterNs, 1 + random.nextInt(999), 1));
     }
 

@@ -88,7 +88,8 @@ final class EditsInRacesTest {
   /** The timer is due 5 ms before it. */
   @Test
   void orADeadlineJustBeforeARemoval() {
-    String events = "event ship(k: key) event login(k: key) event pay(k: key) event paying(k: key) ";
+    String events =
+        "event ship(k: key) event login(k: key) event pay(k: key) event paying(k: key) ";
     String rule =
         "rule r per k { state s { on ship -> t } state t { on pay -> done  after 5ms fail \"x\" -> done } }";
 
@@ -96,7 +97,8 @@ final class EditsInRacesTest {
     assertThat(failures(edited(events + rule, events), 20, 1045, 0)).containsExactly("violation");
   }
 
-  private static List<String> failures(Program program, int shipBoundMs, long paidMs, int paidBoundMs) {
+  private static List<String> failures(
+      Program program, int shipBoundMs, long paidMs, int paidBoundMs) {
     List<Stamped> events =
         List.of(
             event(100, 0, "login"),

@@ -25,9 +25,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Events with unlike bounds come about a second apart, or race, and one may be dropped or hidden by a gap. Wherever
- * in its bound each truly was, there must be as many failures as violations. Restarts and short
- * entries must change no verdict.
+ * Events with unlike bounds come about a second apart, or race, and one may be dropped or hidden by
+ * a gap. Wherever in its bound each truly was, there must be as many failures as violations.
+ * Restarts and short entries must change no verdict.
  */
 final class MeasuredTimesPropertyTest {
   private static final int EVENTS = 6;
@@ -58,7 +58,10 @@ final class MeasuredTimesPropertyTest {
                 .formatted(states.contains("q") ? "var q: int = 0" : "", states));
     Program program = Program.of(rules);
 
-    assertThat(IntStream.concat(RandomCase.seeds(150), IntStream.of(189)).mapToLong(seed -> checked(rules, program, seed)).sum())
+    assertThat(
+            IntStream.concat(RandomCase.seeds(150), IntStream.of(189))
+                .mapToLong(seed -> checked(rules, program, seed))
+                .sum())
         .isPositive();
   }
 
@@ -95,7 +98,9 @@ final class MeasuredTimesPropertyTest {
       }
       events.forEach(each -> truth.add(somewhereIn(each, random)));
       assertThat(Interpreter.check(rules, TraceEvent.inTraceOrder(truth), END_NS))
-          .as("seed %d: %s without %s gave %s, and truly %s", seed, events, droppedNs.keySet(), verdicts, truth)
+          .as(
+              "seed %d: %s without %s gave %s, and truly %s",
+              seed, events, droppedNs.keySet(), verdicts, truth)
           .filteredOn(Finding::isViolation)
           .hasSizeGreaterThanOrEqualTo((int) violations);
     }

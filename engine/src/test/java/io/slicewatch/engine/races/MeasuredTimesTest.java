@@ -89,7 +89,8 @@ final class MeasuredTimesTest extends StampedScenarios {
 
     assertThat(
             failures(
-                OUTAGE.formatted("took = took + (time - since)", "on report if took > 1s fail \"x\"")))
+                OUTAGE.formatted(
+                    "took = took + (time - since)", "on report if took > 1s fail \"x\"")))
         .containsExactly(kind + " 8000");
   }
 
@@ -163,14 +164,18 @@ final class MeasuredTimesTest extends StampedScenarios {
     emit(3000, 50, "a", "toggle");
     emit(lastMs, 50, "a", "toggle");
 
-    assertThat(failures("""
-        event toggle(k: key)
-        rule r per k {
-          var t: int = 0
-          state start { on toggle set t = time -> lit }
-          state lit { on toggle if time - t > 500ms fail "x"  on toggle -> done }
-        }
-        """)).last().isEqualTo(kind + " " + lastMs);
+    assertThat(
+            failures(
+                """
+                event toggle(k: key)
+                rule r per k {
+                  var t: int = 0
+                  state start { on toggle set t = time -> lit }
+                  state lit { on toggle if time - t > 500ms fail "x"  on toggle -> done }
+                }
+                """))
+        .last()
+        .isEqualTo(kind + " " + lastMs);
   }
 
   @Test
