@@ -326,6 +326,11 @@ public final class Lookups implements Lookahead {
     }
   }
 
+  /** See {@link Windows#relieve}. */
+  public void relieve() {
+    byRule.values().forEach(RuleLookups::relieve);
+  }
+
   /** Copies the look-ups of the rules that lie in part of the engine's range. */
   public SavedEntries snapshotEntries(PositionRange part) {
     SavedEntries saved = new SavedEntries(room);

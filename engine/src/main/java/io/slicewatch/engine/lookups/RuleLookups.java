@@ -363,7 +363,7 @@ final class RuleLookups {
     relieve();
   }
 
-  private void relieve() {
+  void relieve() {
     boolean isShort = engine.spillSpace().budget().isShortForMaps();
     origins.relieve(isShort);
     doubts.marks.relieve(isShort);

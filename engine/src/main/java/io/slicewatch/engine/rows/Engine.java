@@ -235,6 +235,8 @@ public interface Engine extends EngineCore, AutoCloseable {
     if (sieve != null) {
       sieve.rings().tidy();
     }
+    windows().relieve();
+    lookups().relieve();
     advance(new BitSet(), BEGINNING);
   }
 

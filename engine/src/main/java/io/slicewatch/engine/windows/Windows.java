@@ -160,6 +160,11 @@ public final class Windows {
     }
   }
 
+  /** Lets the windows of rules that stand still go to disk too. No address of a row may be held. */
+  public void relieve() {
+    byRule.values().forEach(RuleWindows::relieve);
+  }
+
   /** Forgets the stretches that were looked ahead at, and then not applied. */
   public void forgetUnapplied() {
     byRule.values().forEach(RuleWindows::forgetUnapplied);
