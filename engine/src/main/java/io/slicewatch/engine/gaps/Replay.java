@@ -96,9 +96,11 @@ final class Replay {
     if (mark != null) {
       items.add(new Item(mark.timeNs(), null, mark, Step.TIMER));
     }
+    // A step weighs a written guard against its own bound, but not those of a one-line form.
+    boolean isFormOnTime = shape.testsTime && shape.version.written().outline() != null;
     boolean isLast =
         shape.isFlat()
-            && !(shape.version.isAtSecondLevel(timeNs) ? shape.testsTime : shape.readsTime)
+            && !(shape.version.isAtSecondLevel(timeNs) ? isFormOnTime : shape.readsTime)
             && presumption.blurredNs() == Presumption.NOT_YET
             && items.stream().allMatch(item -> item.timeNs + stepsErrorNs < timeNs - errorNs);
     Timeline wide = exact.widened(marginNs);

@@ -147,9 +147,30 @@ final class GapsInRacesTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("N137")
   void norInOneThatTestsIt() {
     assertOpeningFails("if time > since");
+  }
+
+  @Test
+  @KnownBug("N137")
+  void norInOneWhoseParentsHaveInstances() {
+    emit(500, 1, "guard", "lock");
+    gap("unlock", 1000, 2000);
+    emit(2500, 1, "guard", "lock");
+    emit(5000, 1, "visitor", "open");
+    lifted(900);
+
+    assertThat(
+            failures(
+                """
+                event lock(k: key, j: key) event unlock(k: key, j: key) event open(k: key, j: key)
+                event seal(k: key)
+                rule r per k, j {
+                  state start  { on lock -> locked  on seal -> locked }
+                  state locked { on open fail "open"  on unlock -> done }
+                }
+                """))
+        .containsExactly("violation 5000");
   }
 
   private void assertOpeningFails(String guard) {
