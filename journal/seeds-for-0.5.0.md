@@ -15,14 +15,23 @@ Seeds from 15000000000 have a backlog, and those from 16000000000 are [strained]
 | `dc865651` | 15500000000 | 230 of 230 | |
 | `dc865651` | 16500000000 | 17 of 20 | 16500000004, 16500000007 and 16500000016 are N8412, which has since been fixed |
 
-The product changed after `dc865651`, and no sweep has followed.
+That thousand had six failures. These are the ones that nobody had traced, with two from other runs:
 
-## Open
+| Seed | Cause | State |
+|---|---|---|
+| 14500000655 | The product: [N8800](bugs/N8800-a-drain-drops-a-cut-off-nodes-events.md) | Fixed |
+| 15300000053 | The product: [N8803](bugs/N8803-a-race-suspect-with-no-racer.md) | Fixed |
+| 15000850047 | The product: [N8509](bugs/N8509-an-open-match-that-the-oracle-does-not-allow.md) | Open. A needless suspect |
+| 14500000182, 8000004143 | The product: [V23](bugs/V23-violation-or-suspect-by-chance.md) | Open. The stored violation is true |
 
-None of these is in `seeds.csv`, and none has been traced.
+## The next sweeps
 
-| Seed | What it shows |
-|---|---|
-| 15300000053 | A needless `race:` suspect in a `per all` rule, after a window's sum has overflowed |
-| 14500000655 | No disk was full, but 2.1 s of events are not kept for backtests. The backtest says so. It fails with N8411's fix too |
-| 15000850047 | At `fe52222f`, an unsure look-up that the oracle finds no reason for |
+| Commit | From | Passed | Failures |
+|---|---|---|---|
+| `118eb36e` | 14600000000 | 750 of 750 | |
+| `118eb36e` | 15600000000 | 229 of 230 | The oracle: [N8804](bugs/N8804-the-oracle-lacked-an-ignored-late-event.md) |
+| `118eb36e` | 16600000000 | 18 of 20 | The oracle, twice: [N8805](bugs/N8805-the-oracle-demanded-a-trim-inside-a-delivery.md) |
+| `3249a918` | 14700000000 | 599 of 600 | The oracle: [N8807](bugs/N8807-the-oracle-allowed-no-gap-for-a-newcomer-after-a-jump.md) |
+| `3249a918` | 15700000000 | 200 of 200 | |
+
+Each of those four seeds passes with its check replaced.

@@ -26,6 +26,6 @@ The mark lasted for one term as primary. After a failover the rest of the record
 **Fix.** From level 4 the first entry after a loss has a note, `Judged`, with the time and the sources that post, and the head keeps the last one. The mark ends as before, when the source promises a later time.
 Working it out from the log's last loss was dropped: that has the time of the loss and not what shards had judged, and is forgotten at a trim.
 
-**Test.** `OwnTimesTest.norAreTheyAfterAFailoverWhileTheyAreSentAgain` failed before.
+**Test.** The case of the first test above that has a failover failed before.
 
 **Cost.** A few bytes in the head for each such source. Until the upgrade is finalized, the mark still lasts for one term.

@@ -108,8 +108,9 @@ class OwnTimesTest {
     assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
   }
 
-  @Test
-  void recordsThatALogSendsAgainAfterARestoreAreRefusedButNoNews() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsThatALogSendsAgainAfterARestoreAreRefusedButNoNews(boolean failsOver) {
     send(relayed(new Posted(RULES), 0, rig.nowNs(), false));
     byte[] head = rig.head();
     Posted record = new Posted(RULES);
@@ -120,32 +121,14 @@ class OwnTimesTest {
     }
     rig.restoreTo(head);
     rig.run(200);
+    if (failsOver) {
+      rig.failOver(500);
+      rig.run(200);
+    }
 
     send(relayed(record, 0, rig.nowNs(), false));
     assertThat(rig.transcript).containsExactly("judged");
     assertThat(((Post.Taken) rig.answers().getLast()).refused()).containsValue(DropReason.LATE);
-
-    send(relayed(record, 1, rig.nowNs(), false));
-    assertThat(rig.transcript).containsExactly("judged", "refused judged");
-  }
-
-  @Test
-  void norAreTheyAfterAFailoverWhileTheyAreSentAgain() {
-    send(relayed(new Posted(RULES), 0, rig.nowNs(), false));
-    byte[] head = rig.head();
-    Posted record = new Posted(RULES);
-    record.line("", "tick", "judged", rig.nowNs(), Post.ABSENT, false);
-    send(relayed(record, 0, rig.nowNs(), false));
-    for (int i = 0; i < 10; i++) {
-      send(relayed(new Posted(RULES), 1, rig.nowNs(), false));
-    }
-    rig.restoreTo(head);
-    rig.run(200);
-    rig.failOver(500);
-    rig.run(200);
-
-    send(relayed(record, 0, rig.nowNs(), false));
-    assertThat(rig.transcript).containsExactly("judged");
 
     send(relayed(record, 1, rig.nowNs(), false));
     assertThat(rig.transcript).containsExactly("judged", "refused judged");
