@@ -51,6 +51,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [moving-sources](moving-sources.md): Sources that change lane
 - [log-as-queue](log-as-queue.md): The log is the only queue
 - [one-budget-for-a-disk](one-budget-for-a-disk.md): One budget for a disk
+- [one-budget-for-the-heap](one-budget-for-the-heap.md): One budget for the heap
 - [ten-minutes-and-many-days](ten-minutes-and-many-days.md): What ten minutes of backlog, and many days, do to the logs
 
 ## Rules

@@ -18,4 +18,4 @@ It then has another phase than a copy with no checkpoint, so no vouch is advised
 
 **Cost.** A node with room holds two states of a range during a transfer.
 
-**Left.** On a node whose memory is over seven eighths full, a leader's death during a transfer still costs a replay from the twin's checkpoint. That is up to two minutes older than the state that it gave up.
+**Left.** On a node whose memory is over seven eighths full, with the room for snapshots of its windows, a leader's death during a transfer still costs a replay from the twin's checkpoint. That is up to two minutes older than the state that it gave up.

@@ -19,4 +19,4 @@ Only placement changes, so no verdict can.
 **Left.** Cuts and merges do not ask for disk, beyond the 2 GiB that all balancing needs. A state that grows after it was placed can still fill a disk. Nodes of 0.4.0 report nothing, and count as roomy.
 
 **Tests.** `SmallDisksTest.aLostCopyWaitsForADiskThatCanHoldItBesideEvents`, `theRoomOfStoredVerdictsCountsAsFreeForThat`, and four in `RepairTest`. Each failed with its part of the fix taken out.
-The tester's script passes with the disk of 1,000 MiB, where the slowest alert took 1 s.
+The tester's script passes with disks of 1,000 and 2,500 MiB, where the slowest alert took 1 s. In its control, with 4,000, the copy is rebuilt.

@@ -820,7 +820,7 @@ read only by its author.
 | [N7801](N7801-a-flipped-bit-in-each-twin.md) | fixed | one flipped bit in a tile of each twin lost the whole range |
 | [N7802](N7802-two-rules-fill-the-memory.md) | fixed | two rules that filled the memory together stopped intake for good |
 | [N7803](N7803-a-dismissal-waits-behind-the-backlog.md) | partly fixed | a dismissal that would free memory waits behind the backlog |
-| [N7804](N7804-the-heaps-bounds-do-not-add-up.md) | open | the bounds on a node's queues add up to more than its heap |
+| [N7804](N7804-the-heaps-bounds-do-not-add-up.md) | partly fixed | the bounds on a node's queues add up to more than its heap |
 | [N8000](N8000-a-long-stall-doubles-the-bounds.md) | fixed | after a long stall the nodes' own error doubled the bounds, and made gaps |
 | [N8001](N8001-a-storm-of-questions-for-the-time.md) | fixed | after a stall, every source asked for the time a hundred times a second |
 | [N8002](N8002-sources-are-overdue-as-they-return.md) | fixed | after a stall, a source that was a moment slower than the rest was overdue |
@@ -907,7 +907,7 @@ read only by its author.
 | [N8459](N8459-a-rules-lag-left-out-busy-copies.md) | fixed | a rule's lag left out the ranges whose copies were too busy to answer |
 | [N8460](N8460-a-damaged-backup-is-half-restored.md) | fixed | two kinds of damaged backup got a 500, and one left a cluster half restored |
 | [N8461](N8461-a-suspension-that-frees-nothing.md) | fixed | a rule that had filled the disks and the memory was suspended, and freed neither |
-| [N8462](N8462-alerts-are-late-after-an-allowed-stop.md) | open | just after a burst, alerts were late after a stop that `can-stop` had allowed |
+| [N8462](N8462-alerts-are-late-after-an-allowed-stop.md) | partly fixed | just after a burst, alerts were late after a stop that `can-stop` had allowed |
 | [N8463](N8463-a-replacement-fills-a-small-disk.md) | fixed | a lost copy was rebuilt on a disk that is too small, and all intake stopped |
 | [N8850](N8850-replacing-disks-loses-kept-events.md) | fixed | replacing each machine's disk in turn lost all kept events |
 | [N8851](N8851-can-stop-waits-for-a-low-disk.md) | fixed | `can-stop --wait` never returned while a partner's disk was low |
@@ -922,7 +922,7 @@ read only by its author.
 | [N7903](N7903-a-pass-that-recalls-awaits-input.md) | fixed | a pass that ended for its recalls from tiles waited for new input |
 | [N8300](N8300-two-passes-turn-each-other-away.md) | fixed | two copies that borrowed memory in stages turned each other away for ever |
 | [N8150](N8150-every-pass-on-a-small-node-dropped-its-arrays.md) | fixed | on a small node every full pass dropped its arrays, and the collector kept it behind |
-| [N8151](N8151-twins-on-small-nodes-trail-for-good.md) | open | on small, busy nodes the twins may trail for minutes |
+| [N8151](N8151-twins-on-small-nodes-trail-for-good.md) | fixed | on small, busy nodes the twins trailed for minutes |
 | [N7951](N7951-a-twin-pauses-for-a-scout.md) | fixed | a twin paused for a copy that scouted, and neither worked off the backlog |
 | [N8152](N8152-pages-with-mixed-deadlines-are-read-in-every-pass.md) | partly fixed | pages with rows of many ages are read whole in every pass |
 | [N7952](N7952-a-withdrawal-without-evidence-for-a-newcomer.md) | fixed | a violation is withdrawn for a newcomer's late event, and nothing in the run fits |

@@ -13,6 +13,7 @@ import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.memory.HeapTileFiles;
 import io.slicewatch.engine.memory.MemoryBudget;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Keys;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
@@ -454,6 +455,17 @@ class MemoryUseTest {
       }
     }
     assertThat(bytesUntilShort(budget)).isEqualTo(beforeBytes);
+  }
+
+  @Test
+  @KnownBug("N8462")
+  void busyWindowsStayInTheirMapsUntilMemoryIsFull() {
+    MemoryBudget roomy = new MemoryBudget(1024 * MIB);
+    try (EngineDriver driver = withMaps(WINDOW, roomy)) {
+      MemoryBudget enough = new MemoryBudget(roomy.residentBytes() * 9 / 8);
+
+      assertThat(bytesOfMaps(WINDOW, enough)).isEqualTo(driver.engine.bytes());
+    }
   }
 
   private static long bytesUntilShort(MemoryBudget budget) {
