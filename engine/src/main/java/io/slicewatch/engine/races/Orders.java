@@ -30,7 +30,9 @@ final class Orders {
   /** A computed timer that starts itself may widen one scenario for ever. */
   private static final int MOST_WIDENINGS = 4;
 
-  /** Where timers start timers, each scenario costs steps for as long as the doubt lasts. */
+  /**
+   * Where timers start timers, or ranges are followed, each costs steps for as long as it lasts.
+   */
   private static final int MOST_RUNNING_SCENARIOS = 48;
 
   /**
@@ -53,7 +55,10 @@ final class Orders {
 
   Orders(ScenarioSteps steps) {
     this.steps = steps;
-    this.mostScenarios = steps.timersStartTimers ? MOST_RUNNING_SCENARIOS : MOST_SCENARIOS;
+    this.mostScenarios =
+        steps.timersStartTimers || steps.commutation.clock.needsFollowing()
+            ? MOST_RUNNING_SCENARIOS
+            : MOST_SCENARIOS;
   }
 
   /**
@@ -73,10 +78,12 @@ final class Orders {
     for (long taken = 0; Long.bitCount(taken) < events.size(); ) {
       during.addAll(scenarios);
       long byNs = soonestEndNs(events, taken);
+      long firstLeftNs = events.get(Long.numberOfTrailingZeros(~taken)).timeNs();
       for (int i = 0; i < events.size(); i++) {
         if ((taken >>> i & 1) == 0 && (earlier[i] & ~taken) == 0) {
           ScenarioSet after = byTaken.computeIfAbsent(taken | 1L << i, _ -> new ScenarioSet());
-          alwaysFailing &= take(scenarios, events.get(i), byNs, after) ? -1 : ~(1L << i);
+          alwaysFailing &=
+              take(scenarios, events.get(i), byNs, firstLeftNs, after) ? -1 : ~(1L << i);
         }
       }
       Map.Entry<Long, ScenarioSet> next = byTaken.pollFirstEntry();
@@ -102,6 +109,7 @@ final class Orders {
   private List<Scenario> fewer(List<Scenario> scenarios) {
     List<Scenario> vaguer =
         scenarios.size() > MOST_BESIDE_AN_OPEN_TIMER ? likeOpenTimers(scenarios) : scenarios;
+    vaguer = steps.rule.levels().length == 1 ? withoutCovered(vaguer) : vaguer;
     if (vaguer.size() > mostScenarios) {
       vaguer = blurred(vaguer, InstanceState::withoutVariables);
     }
@@ -109,6 +117,21 @@ final class Orders {
       vaguer = blurred(vaguer, InstanceState::withOpenTimer);
     }
     return vaguer;
+  }
+
+  /**
+   * Joins each scenario to one that differs only in not knowing its variables. An unknown total may
+   * end its instance at any event, and each of those would start a known total of its own.
+   */
+  private static List<Scenario> withoutCovered(List<Scenario> scenarios) {
+    List<Scenario> unknown =
+        scenarios.stream().filter(each -> each.own().variables() == null).toList();
+    UnaryOperator<Scenario> joining =
+        each -> {
+          Scenario vague = each.with(each.top(), each.own().withoutVariables());
+          return unknown.stream().anyMatch(vague::resembles) ? vague : each;
+        };
+    return unknown.isEmpty() ? scenarios : ScenarioSet.map(scenarios, joining);
   }
 
   /** Forgets when a state's timer fires, at each level where that is not known in some order. */
@@ -160,7 +183,7 @@ final class Orders {
   boolean alwaysFails(List<Scenario> scenarios, SliceEvent event) {
     stepsLeft = MANY_STEPS;
     return !scenarios.isEmpty()
-        && take(scenarios, event, event.span().lastNs(), new ScenarioSet())
+        && take(scenarios, event, event.span().lastNs(), event.timeNs(), new ScenarioSet())
         && stepsLeft >= 0;
   }
 
@@ -173,12 +196,15 @@ final class Orders {
   /**
    * Collects what an event that comes by a time makes of some scenarios, and tells whether it
    * failed in all.
+   *
+   * @param firstLeftNs the earliest stamp of the events that have yet to come
    */
-  private boolean take(List<Scenario> scenarios, SliceEvent event, long byNs, ScenarioSet after) {
+  private boolean take(
+      List<Scenario> scenarios, SliceEvent event, long byNs, long firstLeftNs, ScenarioSet after) {
     boolean alwaysFails = true;
     for (Scenario met : meeting(scenarios, event, byNs)) {
       stepsLeft--;
-      for (Scenario outcome : steps.event(met, event)) {
+      for (Scenario outcome : steps.event(met, event, Math.min(firstLeftNs, met.deadlineNs()))) {
         alwaysFails &= outcome.failures().size() > met.failures().size();
         after.add(outcome);
       }

@@ -268,7 +268,8 @@ final class SliceReplay {
         && trace.earliestTimerNs() >= span.lastNs()
         && !steps.dependsOnClock(trace, first)) {
       // What a lost event does in its own place is for the reasoning about gaps.
-      List<Scenario> ifTaken = first.isLost() ? steps.event(trace, first) : List.of();
+      boolean hasOtherEffect = first.isLost() || steps.closelyFollowsChange(first);
+      List<Scenario> ifTaken = hasOtherEffect ? steps.inAnyRace(trace, first) : List.of();
       takeInTrace(first);
       return ifTaken;
     }
