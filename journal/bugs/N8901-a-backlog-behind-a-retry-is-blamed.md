@@ -20,7 +20,8 @@ It only adds doubt, and never more types or an earlier start than 0.4.0 gave. Th
 | Keep the time open for as long as posts come | A rare type would withdraw violations of hours before |
 
 **Tests.** In `PostLeasesTest`, `soDoesAPostOfAnotherTypeThatWasQueuedBehindIt` failed before with 60 and 140 charges. `butNotOneThatComesWellAfterThatBacklog` guards the other side.
+On four real nodes, one of which was paused for 2 s, the violation stood behind 200 charges before the fix, and is now withdrawn. With one charge and no capture it stands in both builds. Each ran once.
 
-**Cost.** Such a gap lasts up to 18 s from the trouble's start, where it could be 5, and comes in up to three pieces.
+**Cost.** Such a gap lasts up to 19 s from the trouble's start, where it could be 5.5, and 9 s after a lone post. It comes in up to three pieces.
 
 **Left.** A client that pauses for over 2 s within its backlog, and then sends a type that it has not sent since, is like one that has finished. It can say so with `waited_ms`.
