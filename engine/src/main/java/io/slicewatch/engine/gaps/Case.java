@@ -489,7 +489,7 @@ final class Case {
     for (int level = 0; level < base.length; level++) {
       if (step.trigger() == Step.TIMER
           || RuleShape.inside(shape.mask(step.trigger()), shape.levels[level])) {
-        Outcome here = attempt(step, level);
+        Outcome here = attempt(step, level, inRows);
         nextPossible[level] = after(step, level, here, inRows);
         if (inRows) {
           nextBase[level] = Belief.of(here.inRow.to().owing(0));
@@ -517,19 +517,22 @@ final class Case {
   /** Returns what a step would do to the binding's own instance. */
   Outcome attempt(Step step) {
     int level = shape.levelOf(binding.mask());
-    return level < 0 ? Outcome.NOTHING : attempt(step, level);
+    return level < 0 ? Outcome.NOTHING : attempt(step, level, true);
   }
 
-  private Outcome attempt(Step step, int level) {
+  private Outcome attempt(Step step, int level, boolean isAccepted) {
     List<Move> inRows = moves(step, base, level);
-    boolean isSame = Arrays.equals(base, 0, level + 1, possible, 0, level + 1);
+    boolean wasAstray = !drops.isEmpty() && isAstray();
+    boolean isUnlike = shape.readsTime && (wasAstray || !isAccepted);
+    boolean isSame = !isUnlike && Arrays.equals(base, 0, level + 1, possible, 0, level + 1);
     return new Outcome(
         inRows.getFirst(),
-        isSame ? inRows : moves(step, possible, level),
-        !drops.isEmpty() && isAstray());
+        isSame ? inRows : moves(isUnlike ? step.unlikeTheRows() : step, possible, level),
+        wasAstray);
   }
 
-  List<Move> moves(Step step, Belief[] chain, int level) {
+  List<Move> moves(Step stamped, Belief[] chain, int level) {
+    Step step = stamped.withError(stepErrors.errorNs());
     List<Move> moves = new ArrayList<>(4);
     long timeNs = step.timeNs().low();
     for (World world :
