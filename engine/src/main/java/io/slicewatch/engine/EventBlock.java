@@ -1,6 +1,7 @@
 package io.slicewatch.engine;
 
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Tags;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -274,6 +275,20 @@ public final class EventBlock {
   /** Returns whether a late event is placed after its own time. */
   public boolean isOutOfPlace(int event) {
     return (flags[event] & LATE) != 0 && originalTimesNs[event] != timesNs[event];
+  }
+
+  /**
+   * Whether a rule takes an event through a route, or stopped just before it. Then only races need
+   * it, since it may have come before one of the rule's last steps.
+   */
+  public boolean bearsOn(Route route, int event) {
+    long untilNs = route.untilNs();
+    return route.appliesAt(timesNs[event])
+        || (untilNs == route.rule().untilNs()
+            && route.fromNs() < untilNs
+            && (flags[event] & LATE) == 0
+            && earliestNs(event) - Protocol.MAX_ERROR_NS < untilNs
+            && untilNs <= timesNs[event]);
   }
 
   /** Returns the earliest time at which an event can truly have happened. */
