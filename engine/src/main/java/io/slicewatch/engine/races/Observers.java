@@ -192,9 +192,10 @@ final class Observers {
   }
 
   private boolean alwaysFails(Placed observer, Race race) {
-    return (race.isReplayed && orders.alwaysFails(race.met, observer.event))
-        || failsInEveryOrder(
-            race.start.after, race.events, observer.writersBefore - race.start.taken);
+    int place = observer.writersBefore - race.start.taken;
+    SliceEvent event = steps.overtaken(observer.event, race.events.stream().skip(place + 1L));
+    return (race.isReplayed && orders.alwaysFails(race.met, event))
+        || failsInEveryOrder(race.start.after, race.events, place);
   }
 
   /** A sum that an observer commutes with stays where the trace has it: see {@link Margins}. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +84,7 @@ final class Orders {
         if ((taken >>> i & 1) == 0 && (earlier[i] & ~taken) == 0) {
           ScenarioSet after = byTaken.computeIfAbsent(taken | 1L << i, _ -> new ScenarioSet());
           alwaysFailing &=
-              take(scenarios, events.get(i), byNs, firstLeftNs, after) ? -1 : ~(1L << i);
+              take(scenarios, asMet(events, i, taken), byNs, firstLeftNs, after) ? -1 : ~(1L << i);
         }
       }
       Map.Entry<Long, ScenarioSet> next = byTaken.pollFirstEntry();
@@ -94,6 +95,14 @@ final class Orders {
       }
     }
     return new Outcome(scenarios, during, alwaysFailing, true);
+  }
+
+  private SliceEvent asMet(List<SliceEvent> events, int index, long taken) {
+    if (taken >>> index == 0) {
+      return events.get(index);
+    }
+    IntStream later = IntStream.range(index + 1, events.size()).filter(i -> (taken >>> i & 1) != 0);
+    return steps.overtaken(events.get(index), later.mapToObj(events::get));
   }
 
   /** The next event comes by this time, or else one that is left would come too late. */

@@ -22,6 +22,10 @@ record StoredErrors(List<Integer> byLevel) {
     return byLevel.get(Math.min(level, byLevel.size() - 1));
   }
 
+  StoredErrors atLeast(int errorNs) {
+    return new StoredErrors(byLevel.stream().map(own -> Math.max(own, errorNs)).toList());
+  }
+
   void write(ByteWriter out) {
     out.writeAll(byLevel, (errorNs, to) -> to.writeVarint(errorNs));
     out.writeByte(0);

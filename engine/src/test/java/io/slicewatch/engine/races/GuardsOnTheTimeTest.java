@@ -31,6 +31,28 @@ final class GuardsOnTheTimeTest extends StampedScenarios {
         .containsExactly("suspect 12000");
   }
 
+  /** If the touch truly came at 1751, it stored the time, and the use was 359 ms after that. */
+  @ParameterizedTest
+  @CsvSource({"400, '', suspect", "400, -> live, suspect", "100, '', violation"})
+  void aTimeThatAnOvertakingEventStoresHasItsBound(int boundMs, String arrow, String kind) {
+    emit(2000, 0, "a", "renew");
+    emit(2110, 0, "a", "use");
+    emit(2151, boundMs, "b", "touch");
+
+    assertThat(
+            failures(
+                """
+                event renew(k: key) event touch(k: key) event use(k: key)
+                rule r per k {
+                  var t: int = 0
+                  state start { on renew or touch set t = time -> live }
+                  state live  { on touch set t = time  on use if time - t < 300ms fail "soon" %s }
+                }
+                """
+                    .formatted(arrow)))
+        .containsExactly(kind + " 2110");
+  }
+
   /** If the last truly came at 1485 it did nothing, and then the other started the round. */
   @ParameterizedTest
   @CsvSource({"1530, suspect", "1600, violation"})
