@@ -32,4 +32,5 @@ Both also showed that a node which had returned got no lane for 8 s, since backu
 **Large hellos.** The first fix read at most 64 KiB, so that refused connections could not fill the heap. A source with a larger hello was still not waited for. The frame is now read as any emitter's is, up to the protocol's 1 MiB.
 The half-read frames of all refused connections share 1/32 of the heap, and so do those that wait for a busy lane. An emitter whose frame finds no room shows it at its next try. `PortTest.aFullNodeShowsItsLaneEvenALargeHello` failed before.
 
-**Left.** The wait above, while the nodes that are up cannot hold all sources. It loses nothing, and ends when a node returns or joins. Taking turns has not been tried: `PortTest.aSourceThatAFullNodeKeepsOutGetsATurn` is expected to fail.
+**Left.** The wait above, while the nodes that are up cannot hold all sources. It loses nothing, and ends when a node returns or joins. Taking turns was weighed again, and not built. A full node cannot tell a source that has no other way from one on a detour, which tries the direct way every 10 s. So it would close working connections for good while other nodes have room.
+With turns of 10 s, 2,500 sources would also take a core in handshakes. `PortTest.aSourceThatAFullNodeKeepsOutGetsATurn` is expected to fail.

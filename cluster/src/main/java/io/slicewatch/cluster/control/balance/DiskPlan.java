@@ -33,14 +33,32 @@ final class DiskPlan {
 
   /** Counts a copy that has yet to get its state. */
   void takes(int node, PositionRange positions) {
-    roomBytes.computeIfPresent(node, (_, bytes) -> bytes - leastBytes(plan.loads.of(positions)));
+    takes(node, leastBytes(plan.loads.of(positions)));
+  }
+
+  void takes(int node, long bytes) {
+    roomBytes.computeIfPresent(node, (_, room) -> room - bytes);
+  }
+
+  /** What a copy of a range takes on any node, or 0 if that is too little to matter. */
+  long leastBytes(Range range) {
+    RangeLoad load = plan.loads.of(range.positions());
+    return load.bytes() + load.tileBytes() < MoveBudget.FEW_BYTES ? 0 : leastBytes(load);
+  }
+
+  /**
+   * Whether the disks together could hold two more copies of a range, in pieces. Pieces that never
+   * get their state would keep the lanes from being trimmed.
+   */
+  boolean holdPiecesOf(Range range) {
+    long bytes = leastBytes(range);
+    return plan.nodes.stream().mapToLong(node -> Math.clamp(roomBytes(node), 0, bytes)).sum()
+        >= 2 * bytes;
   }
 
   /** Whether a disk would still take events with a copy of a range. */
   boolean holds(Member node, Range range) {
-    RangeLoad load = plan.loads.of(range.positions());
-    return load.bytes() + load.tileBytes() < MoveBudget.FEW_BYTES
-        || neededBytes(node, range) <= roomBytes(node);
+    return leastBytes(range) == 0 || neededBytes(node, range) <= roomBytes(node);
   }
 
   /** Whether events would be accepted as they are now, if this disk had no room for them. */

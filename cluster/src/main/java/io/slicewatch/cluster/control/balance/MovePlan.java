@@ -399,11 +399,16 @@ public final class MovePlan {
           return cost.on(node).cores() + 2.5 * each.getValue().cores() <= budget.ceiling(node);
         });
     counted.forEach(cost::add);
+    long pieceBytes = old.stream().mapToLong(disks::leastBytes).sum() / pieces.size();
+    Predicate<Member> hasDisk = node -> pieceBytes == 0 || disks.roomBytes(node) >= pieceBytes;
     for (Piece piece : pieces) {
       int twin = NOBODY;
       for (int i = 0; i < 2; i++) {
-        int home = Objects.requireNonNull(cheapest(piece.weight, twin, _ -> true, hosts)).id();
+        Member roomy = cheapest(piece.weight, twin, hasDisk, hosts);
+        int home =
+            Objects.requireNonNull(roomy != null ? roomy : cheapest(piece.weight, twin, _ -> true, hosts)).id();
         addCopy(piece.positions, piece.weight, home, twin, false);
+        disks.takes(home, pieceBytes);
         twin = home;
       }
     }

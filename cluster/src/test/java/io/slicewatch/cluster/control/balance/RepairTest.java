@@ -90,6 +90,26 @@ class RepairTest {
   }
 
   @Test
+  void norIsAHotRangeCutUntilDisksCanHoldItsPieces() {
+    Model model = withLargeRanges(4);
+    model.map.members().forEach(node -> leaveFree(model, node.id(), 1L << 30));
+    model.spread(Range.of(model.map).getFirst().positions(), 0.9, 0);
+    assertThat(model.decisionsIn(30)).noneMatch(note -> note.startsWith("split"));
+
+    List<Integer> hosts = Range.of(model.map).getFirst().copies().stream().map(ShardCopy::node).toList();
+    long firstNewCopy = model.map.control().nextCopy();
+    model.map.members().stream()
+        .filter(node -> !hosts.contains(node.id()))
+        .forEach(node -> leaveFree(model, node.id(), 100L << 30));
+    hosts.forEach(node -> leaveFree(model, node, 400 << 20));
+
+    assertThat(model.decisionsIn(30)).anyMatch(note -> note.startsWith("split"));
+    assertThat(model.map.shards())
+        .filteredOn(copy -> copy.id() >= firstNewCopy)
+        .noneMatch(copy -> hosts.contains(copy.node()));
+  }
+
+  @Test
   void aNewLeaderRebuildsNothingBeforeItHasHeardItsSize() {
     Model model = withLargeRanges(3);
     model.setState(0, false, false);
