@@ -406,7 +406,9 @@ public final class MovePlan {
       for (int i = 0; i < 2; i++) {
         Member roomy = cheapest(piece.weight, twin, hasDisk, hosts);
         int home =
-            Objects.requireNonNull(roomy != null ? roomy : cheapest(piece.weight, twin, _ -> true, hosts)).id();
+            Objects.requireNonNull(
+                    roomy != null ? roomy : cheapest(piece.weight, twin, _ -> true, hosts))
+                .id();
         addCopy(piece.positions, piece.weight, home, twin, false);
         disks.takes(home, pieceBytes);
         twin = home;

@@ -96,7 +96,8 @@ class RepairTest {
     model.spread(Range.of(model.map).getFirst().positions(), 0.9, 0);
     assertThat(model.decisionsIn(30)).noneMatch(note -> note.startsWith("split"));
 
-    List<Integer> hosts = Range.of(model.map).getFirst().copies().stream().map(ShardCopy::node).toList();
+    List<Integer> hosts =
+        Range.of(model.map).getFirst().copies().stream().map(ShardCopy::node).toList();
     long firstNewCopy = model.map.control().nextCopy();
     model.map.members().stream()
         .filter(node -> !hosts.contains(node.id()))
