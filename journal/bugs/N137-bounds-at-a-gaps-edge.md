@@ -21,5 +21,8 @@ The first form of this read the steps of a row that had overflowed, which has no
 **Rules that only store the time.** The failing event's own time decides its line only through a guard, so the narrower margin now holds unless a guard reads the time. It waits for [level 2](../doubt-and-levels.md).
 `GapsInRacesTest.norInARuleThatStoresTheTime` failed before.
 
-**Left.** A rule with parent instances, or with a guard on the time, keeps the wider margin. Its replay does not know the last step of a parent, or at which time a guard was tested.
-That errs only towards doubt. `GapsInRacesTest.norInOneThatTestsIt` is the known bug.
+**Rules that test the time.** Since [N8952](N8952-a-drop-steered-at-its-stamp.md) a step weighs its own guards against its bound, so these have the narrower margin too. `GapsInRacesTest.norInOneThatTestsIt` was the known bug.
+A variant of `MeasuredTimesPropertyTest`, with a gap among the events and bounds of up to 400 ms, passed 2,500 seeds of each rule, once [N8960](N8960-an-overtaking-events-stored-time-was-exact.md) was fixed.
+
+**Left.** A rule with parent instances keeps the wider margin, since its replay does not know the last step of a parent. So do the one-line forms that count in a window.
+That errs only towards doubt. `GapsInRacesTest.norInOneWhoseParentsHaveInstances` is the known bug.

@@ -963,3 +963,5 @@ read only by its author.
 | [N8957](N8957-a-renamed-look-up-field-needed-fresh.md) | fixed | an edit that gave a looked-up field another name was refused without `--fresh` |
 | [N8958](N8958-an-unknown-total-multiplied-scenarios.md) | fixed | a busy sum that can end its instance took up to 200 steps an event |
 | [N8807](N8807-the-oracle-allowed-no-gap-for-a-newcomer-after-a-jump.md) | fixed | the oracle allowed no gap for a source that is born while nodes dispute a jump |
+| [N8959](N8959-ranges-left-needless-doubt.md) | partly fixed | the ranges of N8951 made suspects of certain violations |
+| [N8960](N8960-an-overtaking-events-stored-time-was-exact.md) | fixed | a time that an overtaking event had stored was taken as exact |

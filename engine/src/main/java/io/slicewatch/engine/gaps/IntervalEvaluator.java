@@ -29,7 +29,7 @@ public final class IntervalEvaluator {
   public record Facts(Value[] variables, Map<String, Value> fields) {}
 
   /** The facts if a condition holds, and if it does not. Null stands for "cannot be". */
-  record Branches(@Nullable Facts ifTrue, @Nullable Facts ifFalse) {
+  public record Branches(@Nullable Facts ifTrue, @Nullable Facts ifFalse) {
     private static final Branches NEITHER = new Branches(null, null);
 
     boolean isDecided() {
@@ -106,7 +106,7 @@ public final class IntervalEvaluator {
         : value(expr, facts);
   }
 
-  Branches test(Expr condition, @Nullable Facts facts) {
+  public Branches test(Expr condition, @Nullable Facts facts) {
     if (facts == null) {
       return Branches.NEITHER;
     }

@@ -28,10 +28,7 @@ final class LikeEvents {
    * {@link Margins} weighs the races of sums, and values that are not an event's own may differ.
    */
   LikeEvents(RuleVersion rule, Commutation commutation) {
-    this.isOfUse =
-        !commutation.hasRoughSums()
-            && !rule.hasWindowsOrLookups()
-            && !commutation.clock.needsFollowing();
+    this.isOfUse = !commutation.hasRoughSums() && !rule.hasWindowsOrLookups();
   }
 
   boolean areAlike(SliceEvent one, SliceEvent other) {

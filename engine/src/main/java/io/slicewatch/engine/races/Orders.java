@@ -31,9 +31,7 @@ final class Orders {
   /** A computed timer that starts itself may widen one scenario for ever. */
   private static final int MOST_WIDENINGS = 4;
 
-  /**
-   * Where timers start timers, or ranges are followed, each costs steps for as long as it lasts.
-   */
+  /** Where timers start timers, each scenario costs steps for as long as the doubt lasts. */
   private static final int MOST_RUNNING_SCENARIOS = 48;
 
   /**
@@ -56,10 +54,7 @@ final class Orders {
 
   Orders(ScenarioSteps steps) {
     this.steps = steps;
-    this.mostScenarios =
-        steps.timersStartTimers || steps.commutation.clock.needsFollowing()
-            ? MOST_RUNNING_SCENARIOS
-            : MOST_SCENARIOS;
+    this.mostScenarios = steps.timersStartTimers ? MOST_RUNNING_SCENARIOS : MOST_SCENARIOS;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.slicewatch.engine.races;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.gaps.IntervalEvaluator;
+import io.slicewatch.engine.gaps.IntervalEvaluator.Branches;
 import io.slicewatch.engine.gaps.IntervalEvaluator.Facts;
 import io.slicewatch.engine.gaps.Value;
 import io.slicewatch.rules.ast.ClockUse;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RangedStep {
   private static final int HAS_RANGES = 1;
+
+  /** A line that the step may take, or none, and what the guards on the way there have shown. */
+  record Branch(@Nullable Line line, Facts facts) {}
 
   private final RuleVersion rule;
   private final ClockUse clock;
@@ -105,34 +109,39 @@ final class RangedStep {
     return Value.of(frame.number(variable)).asInstant(errorNs);
   }
 
-  /** Those of some lines that it may take, with null for none. */
-  List<@Nullable Line> possibleLines(Line[] lines) {
-    List<@Nullable Line> possible = new ArrayList<>();
-    for (Line line : lines) {
-      Expr guard = line.source().guard();
-      Value holds = guard == null ? Value.TRUE : evaluator.value(guard, facts);
-      if (!Value.FALSE.equals(holds)) {
-        possible.add(line);
+  /** The ways that it may go through some lines. */
+  List<Branch> branches(Line[] lines) {
+    List<Branch> branches = new ArrayList<>();
+    Facts untaken = facts;
+    for (int i = 0; i < lines.length && untaken != null; i++) {
+      Expr guard = lines[i].source().guard();
+      Branches tested = guard == null ? new Branches(untaken, null) : evaluator.test(guard, untaken);
+      Facts ifTaken = tested.ifTrue();
+      if (ifTaken != null) {
+        branches.add(new Branch(lines[i], ifTaken));
       }
-      if (Value.TRUE.equals(holds)) {
-        return possible;
-      }
+      untaken = tested.ifFalse();
     }
-    possible.add(null);
-    return possible;
+    if (untaken != null || branches.isEmpty()) {
+      branches.add(new Branch(null, Objects.requireNonNullElse(untaken, facts)));
+    }
+    return branches;
   }
 
-  /** Adds the ranges to what a line has made of the instance, whose values the frame has. */
-  InstanceState withRanges(InstanceState after, Line line) {
-    boolean changes = line.sets() || line.target() != Line.STAY;
+  /** Adds the ranges to what a branch has made of the instance, whose values the frame has. */
+  InstanceState withRanges(InstanceState after, Branch branch) {
+    Line line = branch.line;
+    boolean enters = line != null && line.target() != Line.STAY;
+    List<Transition.Assignment> sets = line == null ? List.of() : line.source().assignments();
+    Value[] values = branch.facts.variables().clone();
+    boolean changes = enters || !sets.isEmpty() || !Arrays.equals(values, facts.variables());
     if (!isInexact || !changes || !after.isLive() || after.variables() == null) {
       return after;
     }
-    Value[] values = facts.variables().clone();
-    for (Transition.Assignment set : line.source().assignments()) {
+    for (Transition.Assignment set : sets) {
       values[set.variable().index()] =
           Objects.requireNonNullElse(
-              evaluator.valueAs(set.variable().type(), set.value(), facts),
+              evaluator.valueAs(set.variable().type(), set.value(), branch.facts),
               Value.any(set.variable().type()));
     }
     byte[] packed = InstanceState.pack(frame, declared);
@@ -146,7 +155,7 @@ final class RangedStep {
     return new InstanceState(
         after.state(),
         InstanceState.marked(out.toArray(), after.storedErrorNs()),
-        line.target() == Line.STAY ? after.deadline() : deadline(after, values));
+        enters ? deadline(after, values) : after.deadline());
   }
 
   /** A failure waits until its deadline has surely passed, so one that is far off is left open. */

@@ -41,6 +41,7 @@ final class MeasuredTimesPropertyTest {
         "state s { on a if time - p < 980ms set p = time fail \"x\" on a if p > 0 and time - p > 1020ms set p = time fail \"x\" on a set p = time }",
         "state s { on a if time - p < 300ms fail \"x\" on a if time - p > 1s set p = time on b set p = time }",
         "state s { on a set p = time -> t } state t { on a if time - p > 1s fail \"x\" on a -> done on b -> done }",
+        "state s { on a if floor((time - 80ms) / 1s) != p set p = floor((time - 80ms) / 1s), q = 1 on a fail \"x\" on b if q > 0 set q = 0 }",
         "state s { on a set q = p, p = time on b if q > 0 and p - q > 1s fail \"x\" }",
         "state s { on a set p = time -> t } state t { on a set q = time - p, p = time on b if q > 1s fail \"x\" }",
         "state s { on a set p = time -> t } state t { on a or b if q > 2s fail \"x\" -> done on a set q = q + (time - p), p = time on b set p = time }",

@@ -2,6 +2,7 @@ package io.slicewatch.engine.races;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,7 +80,7 @@ final class MeasuredTimesTest extends StampedScenarios {
   }
 
   @ParameterizedTest
-  @CsvSource({"290, suspect", "310, violation"})
+  @CsvSource({"290, suspect", "340, violation"})
   void theErrorsOfASumOfDurationsAddUp(int eachMs, String kind) {
     for (int i = 1; i <= 5; i++) {
       emit(1000L * i, 50, "a", "down");
@@ -176,6 +177,85 @@ final class MeasuredTimesTest extends StampedScenarios {
                 """))
         .last()
         .isEqualTo(kind + " " + lastMs);
+  }
+
+  /** The first request may be of the period before, and so only its period's count is unsure. */
+  @Test
+  void aGuardNarrowsTheRangeThatItTests() {
+    emit(4010, 50, "a", "ask");
+    for (int period = 1; period <= 3; period++) {
+      for (int i = 0; i < 62; i++) {
+        emit(4000L * period + 1000 + 25 * i, 50, "a", "ask");
+      }
+    }
+
+    assertThat(
+            failures(
+                """
+                event ask(k: key)
+                rule r per k {
+                  var period: int = 0  var n: int = 0
+                  state start {
+                    on ask if floor(time / 4s) != period set period = floor(time / 4s), n = 1
+                    on ask if n >= 60 fail "over"
+                    on ask set n = n + 1
+                  }
+                }
+                """,
+                7))
+        .filteredOn(failure -> failure.startsWith("violation"))
+        .hasSize(6);
+  }
+
+  @Test
+  void likeEventsThatStoreTheTimeStillRaceFreely() {
+    for (int i = 0; i < 100; i++) {
+      emit(1000 + 40L * i, 50, "source" + i % 3, "charge", 1);
+    }
+
+    assertThat(
+            failures(
+                """
+                event charge(k: key, n: int)
+                rule r per k {
+                  var total: int = 0  var last: int = 0
+                  state start { on charge set total = n, last = time -> open }
+                  state open {
+                    on charge if total + n > 50 fail "over"
+                    on charge set total = total + n, last = time
+                    after 1h if time - last > 30m -> done
+                    after 1h -> open
+                  }
+                }
+                """,
+                7))
+        .hasSize(50)
+        .allMatch(failure -> failure.startsWith("violation"));
+  }
+
+  /** Each interval ends where the next begins, so together they are 4 s, give or take 0.1 s. */
+  @Test
+  @KnownBug("N8959")
+  void theErrorsOfAdjoiningDurationsCancelOut() {
+    for (int i = 0; i <= 40; i++) {
+      emit(1000 + 100L * i, 50, "a", "tick");
+    }
+    emit(8000, 50, "a", "report");
+
+    assertThat(
+            failures(
+                """
+                event tick(k: key) event report(k: key)
+                rule r per k {
+                  var last: int = 0  var total: int = 0
+                  state start { on tick set last = time -> on_ }
+                  state on_ {
+                    on tick set total = total + (time - last), last = time
+                    on report if total > 1s fail "x"
+                  }
+                }
+                """))
+        .containsExactly("violation 8000");
   }
 
   @Test

@@ -48,13 +48,13 @@ class TooOldNodesTest {
         """
         event open(session: key, user: key)
         event use(session: key, size: int) with user from last open by session within 1h
-        rule r per user { state s { on use if %s fail "x" } }
+        rule r per user { state s { on use if GUARD fail "x" } }
         """;
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       Function<String, OperatorReply> apply =
           guard -> {
             rig.run(3);
-            Map<String, String> files = Map.of("look.rules", rules.formatted(guard));
+            Map<String, String> files = Map.of("look.rules", rules.replace("GUARD", guard));
             return rig.ask(1, new OperatorRequest.ApplyRules(files, false, false));
           };
       poseAs(rig, 2, new Member.Abilities("0.4.0", 3, 17_500));
