@@ -97,6 +97,8 @@ final class FilePatterns {
     patterns.forEach(steps -> walk(Resolved.ROOT, steps, targets, listing));
     // A link's target is rotated where it lies, and may be missing for a moment.
     targets.forEach((folder, names) -> {
+      listing.folders.computeIfPresent(
+          folder.path(), (_, isLog) -> isLog.or(name -> isLog(name, names::contains)));
       try {
         for (Path entry : entriesOf(folder.path())) {
           add(entry, folder.owners(), names::contains, listing);

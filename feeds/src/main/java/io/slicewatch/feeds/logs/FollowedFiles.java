@@ -48,6 +48,10 @@ final class FollowedFiles {
   private final long delayNs;
   private final long unendedNs;
   private final long errorNs;
+
+  /** How much later than its time a line may have happened, if times are cut to seconds. */
+  private final long cutNs;
+
   private final LongSupplier nanoTime;
   private final List<LogFile> files = new ArrayList<>();
   private final List<LogFile> former = new ArrayList<>();
@@ -79,6 +83,7 @@ final class FollowedFiles {
     this.delayNs = settings.delay().toNanos();
     this.unendedNs = Math.max(delayNs, SECONDS.toNanos(1));
     this.errorNs = settings.timeError().toNanos();
+    this.cutNs = settings.hasWholeSeconds() ? SECONDS.toNanos(1) : 0;
     this.nanoTime = nanoTime;
     this.listedNs = completeNs;
     marks.files().forEach(mark -> files.add(new LogFile(mark)));
@@ -231,9 +236,9 @@ final class FollowedFiles {
     }
     prove(now, proof);
     if (file.first == null) {
-      repeats.noteFirst(file, now, read, promisedNs);
+      repeats.noteFirst(file, now, read, promisedNs - cutNs);
     }
-    if (tail != null && repeats.passKin(file, now, promisedNs)) {
+    if (tail != null && repeats.passKin(file, now, promisedNs - cutNs)) {
       return Turn.HAS_MORE;
     }
     if (now.isRotated && tail != null) {
@@ -318,7 +323,7 @@ final class FollowedFiles {
   private void relay(LogFile file, LogLines read, LogRecords batch) {
     batch.ignored += read.ignored;
     batch.ignoredObjects += read.ignoredObjects;
-    Predicate<Line> isNew = read.lines.isEmpty() ? _ -> true : repeats.sieve(file, promisedNs);
+    Predicate<Line> isNew = read.lines.isEmpty() ? _ -> true : repeats.sieve(file, promisedNs - cutNs);
     for (Line line : read.lines) {
       if (isNew.test(line)) {
         batch.add(file, line);

@@ -66,6 +66,7 @@ final class TailRig implements Nodes, AutoCloseable {
   String eventColumn = "event";
   String sourceColumn = TraceOptions.NO_COLUMN;
   boolean isFresh = true;
+  boolean hasWholeSeconds;
 
   /** Whether the relay may inspect the processes that write. Only this one does. */
   boolean seesWriters;
@@ -118,7 +119,7 @@ final class TailRig implements Nodes, AutoCloseable {
               null,
               DELAY,
               Duration.ZERO,
-              false,
+              hasWholeSeconds,
               isFresh);
       relay = new LogRelay(settings, this, boot, this::deletedFiles, () -> nowNs);
     }

@@ -65,6 +65,20 @@ class UnseenLogsTest {
     assertThat(rig.gaps).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"mv day1 day1.1; touch day1", "touch day2; ln -sf day2 now.log"})
+  void norIsTheRotationOfALinksTarget(String rotation) throws IOException {
+    rig.shell("cd shop; touch day1; ln -s day1 now.log");
+    rig.run();
+    rig.close();
+    rig.shell("cd shop; " + rotation);
+    rig.write("shop/now.log", rig.event(1));
+    rig.run();
+
+    assertThat(rig.keys()).containsExactly("1");
+    assertThat(rig.gaps).isEmpty();
+  }
+
   private void isAGap(String log, String then) throws IOException {
     rig.close();
     long writtenNs = rig.nowNs;
@@ -93,6 +107,25 @@ class UnseenLogsTest {
     rig.run();
 
     assertThat(rig.gaps).hasSize(changes ? 1 : 0);
+  }
+
+  @Test
+  void aLineOfTheSameWholeSecondAsATruncatedOneIsInAGap() throws IOException {
+    rig.close();
+    rig.hasWholeSeconds = true;
+    String sameSecond = rig.event(2);
+    long happenedNs = rig.nowNs + 950_000_000;
+    rig.write("shop/app.log", rig.event(1));
+    var _ = rig.step();
+    rig.shell(": > shop/app.log; echo starting > shop/app.log");
+    while (rig.nowNs < happenedNs + 500_000_000) {
+      var _ = rig.step();
+    }
+    rig.write("shop/app.log", sameSecond);
+    rig.run();
+
+    assertThat(rig.keys()).containsExactly("1");
+    assertThat(rig.gaps).anyMatch(gap -> gap.has(happenedNs));
   }
 
   @Test
