@@ -12,6 +12,7 @@ State: partly fixed
 
 The first fix hashed all entries, so any change that stayed hid the visit, such as the next container's folder. Now only a change to the logs themselves excuses a new time.
 Containers come and go in a folder that has no logs, so there every change is a gap. The exception is the removal of a folder that had logs, which is a gap itself unless all of those were finished or can be read on.
+That at first made a gap when a link's target was rotated beside the link, as another model found. The target's names now count as logs too. A link that is moved to a file in another folder is still a gap.
 
 **Test.** `LogFilesTest.aLogThatComesAndGoesWhileTheAgentIsDownIsAGap`, and in `UnseenLogsTest`, `aContainerThatComesAndGoesIsAGapWhateverElseChanges` and `soIsALogBesideOthers`.
 

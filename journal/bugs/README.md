@@ -804,6 +804,7 @@ read only by its author.
 | [N9006](N9006-acknowledgements-fill-the-heap.md) | fixed | 24 acknowledgements of old violations ended a node |
 | [N9007](N9007-a-returning-leader-strands-a-trouble.md) | fixed | a leader that came back left its successor's trouble open in PagerDuty |
 | [N9008](N9008-many-partitions-open-slowly.md) | fixed | a takeover of 200 partitions took two minutes, and records were refused as late |
+| [N9009](N9009-whole-seconds-hide-a-line-that-is-passed-over.md) | fixed | with whole seconds, a line that was passed over after a truncation had no gap |
 | [N8621](N8621-a-line-that-was-left-out-comes-late.md) | fixed | a line that had been left out in a gap came late after its log was edited |
 | [N8650](N8650-the-wait-for-a-lost-probe-overran.md) | fixed | after one lost probe, rules waited up to 0.2 s longer than the manual says |
 | [N8651](N8651-a-wrong-vouch-blamed-before-its-gap.md) | fixed | after a wrong vouch, a shard reported violations before it had their gap |

@@ -1,15 +1,15 @@
 package io.slicewatch.feeds;
 
-import static io.slicewatch.feeds.Libc.CLOSE;
-import static io.slicewatch.feeds.Libc.EAGAIN;
-import static io.slicewatch.feeds.Libc.O_CLOEXEC;
-import static io.slicewatch.feeds.Libc.O_NONBLOCK;
-import static io.slicewatch.feeds.Libc.STATE;
-import static io.slicewatch.feeds.Libc.WITH_ERRNO;
-import static io.slicewatch.feeds.Libc.call;
-import static io.slicewatch.feeds.Libc.callForLong;
-import static io.slicewatch.feeds.Libc.errnoIn;
-import static io.slicewatch.feeds.Libc.function;
+import static io.slicewatch.feeds.SystemCalls.CLOSE;
+import static io.slicewatch.feeds.SystemCalls.EAGAIN;
+import static io.slicewatch.feeds.SystemCalls.O_CLOEXEC;
+import static io.slicewatch.feeds.SystemCalls.O_NONBLOCK;
+import static io.slicewatch.feeds.SystemCalls.STATE;
+import static io.slicewatch.feeds.SystemCalls.WITH_ERRNO;
+import static io.slicewatch.feeds.SystemCalls.call;
+import static io.slicewatch.feeds.SystemCalls.callForLong;
+import static io.slicewatch.feeds.SystemCalls.errnoIn;
+import static io.slicewatch.feeds.SystemCalls.function;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;

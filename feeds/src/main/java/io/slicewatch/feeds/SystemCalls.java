@@ -10,7 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /** Calls to the C library, for what Java's files lack. */
-final class Libc {
+final class SystemCalls {
   static final int O_CLOEXEC = 02000000;
   static final int O_NONBLOCK = 04000;
   static final int EAGAIN = 11;
@@ -24,7 +24,7 @@ final class Libc {
   private static final long ERRNO_AT =
       STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
 
-  private Libc() {}
+  private SystemCalls() {}
 
   static int errnoIn(MemorySegment state) {
     return state.get(JAVA_INT, ERRNO_AT);
