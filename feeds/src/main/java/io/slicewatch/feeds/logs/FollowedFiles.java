@@ -323,7 +323,8 @@ final class FollowedFiles {
   private void relay(LogFile file, LogLines read, LogRecords batch) {
     batch.ignored += read.ignored;
     batch.ignoredObjects += read.ignoredObjects;
-    Predicate<Line> isNew = read.lines.isEmpty() ? _ -> true : repeats.sieve(file, promisedNs - cutNs);
+    Predicate<Line> isNew =
+        read.lines.isEmpty() ? _ -> true : repeats.sieve(file, promisedNs - cutNs);
     for (Line line : read.lines) {
       if (isNew.test(line)) {
         batch.add(file, line);
