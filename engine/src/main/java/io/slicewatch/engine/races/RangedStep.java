@@ -115,7 +115,8 @@ final class RangedStep {
     Facts untaken = facts;
     for (int i = 0; i < lines.length && untaken != null; i++) {
       Expr guard = lines[i].source().guard();
-      Branches tested = guard == null ? new Branches(untaken, null) : evaluator.test(guard, untaken);
+      Branches tested =
+          guard == null ? new Branches(untaken, null) : evaluator.test(guard, untaken);
       Facts ifTaken = tested.ifTrue();
       if (ifTaken != null) {
         branches.add(new Branch(lines[i], ifTaken));
