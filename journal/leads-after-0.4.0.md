@@ -37,18 +37,18 @@ N7700 to N7704 were only skimmed. N7607 to N7611, N7706 and N760 were not read b
 
 ## Before 0.5.0: what five more testers left
 
-Five more models tested on real processes, on crowded cores. These leads of theirs are neither fixed nor traced.
+Five more models tested on real processes, on crowded cores. These were their leads.
 
 | Lead | Seen |
 |---|---|
 | A true violation was withdrawn by a gap that began 0.2 s after it. Its timer had begun with `waited_ms=193`, and an early bound does count as a late one. It is open, as [N8900](bugs/N8900-an-early-bound-counts-as-a-late-one.md) | Once, and traced since |
-| Copies with 640 MB were out of memory, checked 0.1 s a second and never caught up. No rule was suspended in 200 s. That is overload, or the stricter count of [N8457](bugs/N8457-a-rule-is-suspended-while-its-copy-still-works.md) | Once |
-| Under parents with thousands of children, 344 of 3,083 true failures had no verdict, and 887 with suspensions. A parent's event had been late, and gaps were dismissed, which may excuse them. Without dismissals and kills no event was late, and none was missing | Once each |
-| In a roll from 0.4.0 under 25 edits of rules with look-ups, half of the failures had no verdict. The likely cause is origins that 0.4.0 had dropped | Once |
-| A sum that restarts its timer takes up to 200 steps an event with no fault | A like rule was suspended once |
-| Under a gap with no keys, a violation at a later step than the true one lacked the reason "perhaps earlier" | Also in 0.4.0 |
-| An edit is refused without `--fresh` if a message newly shows a looked-up field, or a field gets an `as`. One to a wholly different parameter is taken, and inherits nothing | Once each |
-| A snapshot inside a crowd forgets `RuleLookups.hasHandedOver`, so the hand-over may be repeated with later origins | By reading |
+| Copies with 640 MB were out of memory, checked 0.1 s a second and never caught up. Run again, they never stood still for long, so no rule was due for suspension. It is overload: 80 rules' windows came from disk at each step, on two cores. Some of their memory could not leave, which is [N8458](bugs/N8458-a-rule-is-suspended-for-a-small-part-of-the-memory.md) | Twice, and not run after that fix |
+| Under parents with thousands of children, 344 of 3,083 true failures had no verdict. Run again, it was 312 of 3,040, and no bug. Each needed one late `close`, and its child had ended before that arrived. The `close` was a suspect in each rule, under the parent's key, as [late events](../docs/reference/gaps.md#late-events) are. The run that lacked 887 had suspensions, which forget instances and report a gap, and was not traced | Twice |
+| In a roll from 0.4.0 under edits of rules with look-ups, half of the failures had no verdict. It is fixed, as [N8956](bugs/N8956-an-edit-during-a-roll-loses-look-ups.md) | Three times |
+| A sum that restarts its timer takes up to 200 steps an event. It is fixed, as [N8958](bugs/N8958-an-unknown-total-multiplied-scenarios.md) | A like rule was suspended once |
+| A violation at a later step than the true one lacked the reason "perhaps earlier". By reading, that is so wherever a gap's events can only hasten a failure, and the violation is true. The reason was not added: the scout reports such a violation before it knows of the gap, so one ID would have two texts, and each late event would withdraw it. [The manual](../docs/reference/gaps.md#what-is-reported) now says so | Also in 0.4.0 |
+| An edit is refused without `--fresh` if a field gets an `as`, or a message newly shows a looked-up field. The first is fixed, and the second is needed: see [N8957](bugs/N8957-a-renamed-look-up-field-needed-fresh.md) | Once each |
+| A snapshot inside a crowd would forget `RuleLookups.hasHandedOver`. But none is taken there: `RuleTurns.makeWayForSave` waits for the crowd's end, and parts merge only at a whole instant | By reading |
 
 None of them tried these:
 

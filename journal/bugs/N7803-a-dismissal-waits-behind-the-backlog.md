@@ -20,7 +20,10 @@ so a copy has no need of the dismissal. That deletes the exception for parents i
 | The controller gives it an earlier place, as for an [early stop](../early-stops.md) | That place must be after every copy's cut, and the shards that have memory are already at the end |
 | Suspending the rule that has the most doubt | It loses a sound rule's alerts for a backlog, where adding a node loses none |
 
-A place for each range, which the controller decides from its twins' cuts, would work, and needs a new part of the map. Two ranges with different places could then not merge until both had passed the lanes' own place, and a piece would have to inherit its range's. It was not built.
+**The first was then built,** for a copy whose reserve is gone, as [a patch](../backlog/anticipated-dismissal.patch). It makes the known bug's test pass. But it gave a false violation in its second test: a silent source's `capture` lay in the backlog, before the dismissal,
+and the early dismissal released the timeout that it spares. A copy cannot know of such an event without reading the backlog. The same holds for any earlier place, so that would have to keep what the gaps hold back until the lanes' own dismissal.
+
+A place for each range, which the controller decides from its twins' cuts, would keep twins alike, and needs a new part of the map. Two ranges with different places could then not merge until both had passed the lanes' own place, and a piece would have to inherit its range's. It was not built.
 Suspending a rule once a dismissal is out of reach would end the wait, but an operator is then at hand, and can choose between that and a node.
 
 **Tests.** Three cases of `DoubtOnDiskTest`, which fail without the fix, and `SpillingMapTest.aParentOnDiskIsDueBeforeItsChildOfTheSameTime`. `ShareOfMemoryTest.soDoesADismissal` shows what is left, and is expected to fail.

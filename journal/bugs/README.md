@@ -904,7 +904,7 @@ read only by its author.
 | [N8455](N8455-no-command-for-lost-twins.md) | fixed | when both twins of a shard were lost, `status` gave no command that helped |
 | [N8456](N8456-a-late-rule-with-no-wait.md) | fixed | `status` could show a long lag and name no wait |
 | [N8457](N8457-a-rule-is-suspended-while-its-copy-still-works.md) | fixed | a rule was suspended for memory while its copy was still working off a burst |
-| [N8458](N8458-a-rule-is-suspended-for-a-small-part-of-the-memory.md) | open | when many rules fill the memory together, one with little of it is suspended in vain |
+| [N8458](N8458-a-rule-is-suspended-for-a-small-part-of-the-memory.md) | partly fixed | when many rules fill the memory together, one with little of it is suspended in vain |
 | [N8459](N8459-a-rules-lag-left-out-busy-copies.md) | fixed | a rule's lag left out the ranges whose copies were too busy to answer |
 | [N8460](N8460-a-damaged-backup-is-half-restored.md) | fixed | two kinds of damaged backup got a 500, and one left a cluster half restored |
 | [N8461](N8461-a-suspension-that-frees-nothing.md) | fixed | a rule that had filled the disks and the memory was suspended, and freed neither |

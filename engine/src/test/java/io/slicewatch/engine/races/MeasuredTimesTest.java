@@ -185,7 +185,7 @@ final class MeasuredTimesTest extends StampedScenarios {
     emit(4010, 50, "a", "ask");
     for (int period = 1; period <= 3; period++) {
       for (int i = 0; i < 62; i++) {
-        emit(4000L * period + 1000 + 25 * i, 50, "a", "ask");
+        emit(4000L * period + 1000 + 25L * i, 50, "a", "ask");
       }
     }
 
