@@ -39,5 +39,5 @@ A computed deadline that may be over a second off is left open. Otherwise its fa
 ## Cost
 
 - Rules of the first kind are as fast as before.
-- Those of the third replay each event, at about ten steps, and keep a record for each live instance. That was not timed.
+- Those of the third replay each event, at about ten steps, and keep a record for each live instance. A tester (a model) measured the example that counts weekdays, whose timer tests the date: 248 bytes an instance against 110, and six times the steps. It kept up with 10,000 events a second.
 - A range does not know that two of its terms are one time, so `total + (time - since)` grows by both bounds at each step ([N8959](bugs/N8959-ranges-left-needless-doubt.md), which also has two needless doubts of the first version).

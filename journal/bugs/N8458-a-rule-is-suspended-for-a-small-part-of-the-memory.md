@@ -16,7 +16,7 @@ Two nodes of 768 MiB took 80,000 payments of 4,000 payers, under 200 rules with 
 
 | Build | Outcome |
 |---|---|
-| Before | Both copies stood still for want of memory, and gave no verdict in 170 s |
+| Before | Both copies stood still for want of memory, and gave no violation in 200 s. Rules with windows were given up meanwhile |
 | After | No copy stood still. All 201 violations came, and the copies were level 100 s after the burst |
 
 `ManySmallMapsTest` failed before, for windows and for look-ups.
