@@ -40,4 +40,11 @@ A computed deadline that may be over a second off is left open. Otherwise its fa
 
 - Rules of the first kind are as fast as before.
 - Those of the third replay each event, at about ten steps, and keep a record for each live instance. A tester (a model) measured the example that counts weekdays, whose timer tests the date: 248 bytes an instance against 110, and six times the steps. It kept up with 10,000 events a second.
+- An instance of a rule that stores no time is followed only until its timers can no longer lead to a test of the time. In that example this is at most 7 of 67 days. `MeasuredTimesTest.anInstanceThatIsPastItsLastTestOfTheTimeIsNoLongerReplayed` took 488 steps before, and takes under 20.
+  The tester's script measures the first days, so it still shows. To spare those too, a row's own timer would have to ask for a replay when its error reaches a guard's boundary. That was not tried.
 - A range does not know that two of its terms are one time, so `total + (time - since)` grows by both bounds at each step ([N8959](bugs/N8959-ranges-left-needless-doubt.md), which also has two needless doubts of the first version).
+
+## While both releases run
+
+A suspect has another ID than the violation of the same step. So where 0.4.0 judges one of these failures too, as a twin or after going back, both verdicts may be stored.
+A tester ran 0.4.0, this release, 0.4.0 and this release on one state, and found 58 steps with a suspect beside another verdict. Nothing was missing. That this is their cause was read from the code, and not traced in the run.

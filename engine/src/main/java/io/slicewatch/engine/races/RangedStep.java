@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In a rule that {@linkplain ClockUse#needsFollowing needs following}, an inexact step leaves
  * the variables' ranges behind their stamped values. No row has those, so the binding stays in
- * doubt, and its events and timers are replayed, until the instance ends.
+ * doubt, and its events and timers are replayed, until the instance ends or has nothing to follow.
  */
 final class RangedStep {
   private static final int HAS_RANGES = 1;
@@ -148,7 +148,9 @@ final class RangedStep {
     byte[] packed = InstanceState.pack(frame, declared);
     ByteWriter out = new ByteWriter(packed.length + 32);
     out.writeRaw(packed, 0, packed.length);
-    out.writeByte(HAS_RANGES);
+    if (!clock.hasNothingToFollowIn(after.state())) {
+      out.writeByte(HAS_RANGES);
+    }
     for (int variable : clock.inexactVariables()) {
       out.writeSigned(values[variable].low());
       out.writeSigned(values[variable].high());

@@ -48,6 +48,8 @@ final class MeasuredTimesPropertyTest {
         "state s { on a set p = time -> t } state t { on a if time - p > q set q = time - p, p = time on a set p = time on b if q < 1s fail \"x\" }",
         "state s { on a set p = time -> t } state t { on b set q = time - p -> u } state u { on a -> done after 2s if q > 1s fail \"x\" -> done after 2s -> done }",
         "state s { on a set p = time -> t } state t { on b -> t after 2s if time - p > 3s fail \"x\" -> done after 2s -> done }",
+        "state s { on a -> t } state t { after 1s if time - 2s * floor(time / 2s) < 80ms -> done after 1s -> u } state u { on b -> done on a -> t after 1s fail \"x\" -> done }",
+        "state s { on a -> t } state t { on b -> u after 1s -> v } state u { on a fail \"x\" -> t after 2s -> done } state v { after 1s if time - 1s * floor(time / 1s) < 80ms -> done after 1s fail \"x\" -> u }",
         "state s { on a set p = time -> t } state t { on b set q = time - p -> u } state u { on a -> done after q * 1ns fail \"x\" -> done }",
         "state s { on a set p = time -> t } state t { on b if time - p < 1s -> done on a fail \"x\" -> done after 9s fail \"x\" -> done }",
         "state s { on a set p = time -> t } state t { on b if abs(time - p - 1s) < 20ms -> done after 9s fail \"x\" -> done }"

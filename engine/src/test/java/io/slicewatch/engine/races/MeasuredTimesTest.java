@@ -2,7 +2,10 @@ package io.slicewatch.engine.races;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.Program;
 import io.slicewatch.testing.KnownBug;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -109,6 +112,30 @@ final class MeasuredTimesTest extends StampedScenarios {
                     "took = 5 * (time - since)",
                     "on report -> done  after took * 1ns fail \"x\" -> done")))
         .containsExactly(kind + " 7000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6030, suspect", "6300, violation"})
+  void anInstanceThatIsPastItsLastTestOfTheTimeIsNoLongerReplayed(int reversedMs, String kind) {
+    String rules =
+        """
+        event debit(k: key) event reverse(k: key)
+        rule r per k {
+          state start { on debit -> young }
+          state young { after 1s if time < 0 -> young  after 1s -> older }
+          state older { after 4s -> old }
+          state old { on reverse fail "late"  after 100ms -> old }
+        }
+        """;
+    emit(1000, 50, "a", "debit");
+    emit(3000, 0, "c", "reverse", Map.of("k", "another"));
+    emit(4000, 0, "c", "reverse", Map.of("k", "another"));
+
+    assertThat(replayedSteps(Program.of(RuleSet.compile(rules)), false)).isLessThan(20);
+
+    emit(reversedMs, 0, "b", "reverse");
+
+    assertThat(failures(rules.replace("100ms", "9s"))).containsExactly(kind + " " + reversedMs);
   }
 
   @Test

@@ -29,6 +29,7 @@ public final class ClockUse {
   private final BitSet inexact = new BitSet();
   private final BitSet measures = new BitSet();
   private final BitSet rangedTriggers = new BitSet();
+  private final BitSet unfollowedStates = new BitSet();
   private final boolean needsFollowing;
   private final boolean weighsVariables;
 
@@ -49,6 +50,19 @@ public final class ClockUse {
                 .flatMap(line -> tests(line.guard()))
                 .anyMatch(test -> !isPlain(test) && readsAny(test, this::isStored));
     rule.states().forEach(this::findRangedTriggers);
+    for (int state = 0; inexact.isEmpty() && state < rule.states().size(); state++) {
+      unfollowedStates.set(state, !needsFollowing || !timersReachRanges(state, new BitSet()));
+    }
+  }
+
+  private boolean timersReachRanges(int index, BitSet visited) {
+    if (index < 0 || visited.get(index)) {
+      return false;
+    }
+    visited.set(index);
+    State state = rule.states().get(index);
+    return timerNeedsRanges(state)
+        || state.after().stream().anyMatch(line -> timersReachRanges(line.target(), visited));
   }
 
   private static void spread(
@@ -191,6 +205,11 @@ public final class ClockUse {
    */
   public boolean needsFollowing() {
     return needsFollowing;
+  }
+
+  /** Whether no time is stored, and no timer that needs ranges can fire before the next event. */
+  public boolean hasNothingToFollowIn(int state) {
+    return unfollowedStates.get(state);
   }
 
   /** Whether a shift of the step's time cannot stand for the errors of the variables. */
