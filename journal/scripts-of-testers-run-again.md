@@ -28,6 +28,8 @@ They ran at 118eb36e, once each and two at a time, on four cores that builds sha
 
 The one that failed, with its control, is again that of the 300 resolved alerts. Another model tested the cause that is given above in a second way. With the script's own mock and assertion, and a wait of 330 s in place of 12, both pass.
 
+At 42d41d1f, after more fixes of the log agent, posts and receivers, the 41 cases ran again without their controls. All passed but that one.
+
 ## Narrow cases that stay
 
 An earlier list had the losses and wrong answers that stood only under "Left". These are the feeds' and receivers', read against today's code.

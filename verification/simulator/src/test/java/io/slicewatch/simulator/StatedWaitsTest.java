@@ -116,6 +116,24 @@ class StatedWaitsTest extends LeaseScenario {
         .allMatch(gap -> gap.cause().equals("delayed"));
   }
 
+  /** The capture happens as the pause begins, and is sent to that node 8 s later. */
+  @Test
+  @KnownBug("N8904")
+  void aPauseThatTheStatedWaitIncludesCountsOnce() {
+    post(healthy, "hold", "a");
+    run(9000);
+    long pausedNs = world.host(troubled).monotonicNs();
+    world.host(troubled).pause();
+    run(9000);
+    world.host(troubled).resume();
+    long readNs = world.host(troubled).monotonicNs();
+    var held = new PostDesk.Submit(event("capture", "other"), false, false, pausedNs, readNs);
+    operator.ask(PostDesk.address(troubled), held.from(waitOf(8000)), _ -> {});
+    run(12_000);
+
+    assertThat(standing()).containsExactly("a");
+  }
+
   /** The gap of the pause was logged before any wait was stated, so it has no room for one. */
   @Test
   void butAFirstOneKeepsItsBoundIfItBeganBeforeThatGap() {
