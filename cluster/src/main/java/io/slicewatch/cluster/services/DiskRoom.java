@@ -90,11 +90,10 @@ public record DiskRoom(long freeBytes, long passingBytes, long grownBytes) {
 
   /**
    * What shards' states may still take for good, once the lanes are trimmed and what yields to them
-   * is gone. It is negative only if events would have no room even then.
+   * is gone. It is too little while a checkpoint is being written.
    */
   public long forStatesBytes(long yieldingBytes) {
-    long spareBytes = freeBytes + passingBytes + yieldingBytes - EVENTS_LEAVE_BYTES;
-    return spareBytes < 0 ? spareBytes : Math.max(0, spareBytes - DiskBudget.LAST_BYTES);
+    return Math.max(0, freeBytes + passingBytes + yieldingBytes - EVENTS_LEAVE_BYTES - DiskBudget.LAST_BYTES);
   }
 
   public boolean takesEvents() {

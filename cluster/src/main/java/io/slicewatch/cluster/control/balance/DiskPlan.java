@@ -61,10 +61,9 @@ final class DiskPlan {
     return leastBytes(range) == 0 || neededBytes(node, range) <= roomBytes(node);
   }
 
-  /** Whether events would be accepted as they are now, if this disk had no room for them. */
+  /** Whether two other disks could hold the lanes, if this one had no room for them. */
   boolean canSpare(Member node) {
-    return plan.loads.disks().roomBytes().getOrDefault(node.id(), 0L) < 0
-        || plan.hasAPairAmong(other -> other.id() != node.id() && roomBytes(other) > 0);
+    return plan.hasAPairAmong(other -> other.id() != node.id() && roomBytes(other) > 0);
   }
 
   long roomBytes(Member node) {

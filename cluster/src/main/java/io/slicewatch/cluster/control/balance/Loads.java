@@ -54,8 +54,7 @@ public record Loads(
   /**
    * What is known of the disks, and of the states that they must hold.
    *
-   * @param roomBytes by node, what new copies may take for good without stopping its lanes. It is
-   *     negative if they would have no room anyway
+   * @param roomBytes by node, what new copies may take for good without stopping its lanes
    * @param reporting the copies that have a state, and have told its size
    * @param awaitsReports whether the leader is so new that it may never have heard of a range
    */

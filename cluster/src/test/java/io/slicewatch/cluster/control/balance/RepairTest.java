@@ -65,6 +65,18 @@ class RepairTest {
     assertThat(runningCopies(model)).containsOnly(2L);
   }
 
+  /** A checkpoint that is being written counts against the free space, and has its reserve too. */
+  @Test
+  void norIfThatDiskSeemsForAMomentToHaveNoRoomForEventsAnyway() {
+    Model model = withLargeRanges(3);
+    leaveFree(model, 2, 100 << 20);
+    List<ShardCopy> before = model.copiesOn(2);
+    model.setState(0, false, false);
+    model.run(30);
+
+    assertThat(model.copiesOn(2)).hasSameSizeAs(before);
+  }
+
   @Test
   void itGoesToADiskThatCan() {
     Model model = withLargeRanges(5);
