@@ -93,7 +93,8 @@ public record DiskRoom(long freeBytes, long passingBytes, long grownBytes) {
    * is gone. It is too little while a checkpoint is being written.
    */
   public long forStatesBytes(long yieldingBytes) {
-    return Math.max(0, freeBytes + passingBytes + yieldingBytes - EVENTS_LEAVE_BYTES - DiskBudget.LAST_BYTES);
+    return Math.max(
+        0, freeBytes + passingBytes + yieldingBytes - EVENTS_LEAVE_BYTES - DiskBudget.LAST_BYTES);
   }
 
   public boolean takesEvents() {
