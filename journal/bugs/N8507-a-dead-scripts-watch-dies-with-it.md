@@ -26,3 +26,4 @@ The cost is one small file at each emitter's start.
 **What no fix can reach.** Node has no unslewed clock that outlives a thread: the monotonic clock, the wall clock and the uptime are all slewed alike, and its measure is the thread's own CPU time.
 Take 20 s in which no Node emitter runs, and the same with 18.2 s on a clock that is slewed by a tenth. Both leave the same files, and the successor reads the same clocks, but the event's true time differs by 1.8 s.
 So that time counts a tenth, and over 10 s of it make a gap, which errs towards doubt. Python, after a Node process, has no lead to compare with, and allows the tenth too. An agent avoids both.
+Watches of further processes in between could be counted, and [are not](N8905-a-crash-loop-of-node-scripts-is-a-gap.md).

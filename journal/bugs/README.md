@@ -944,6 +944,7 @@ read only by its author.
 | [N8721](N8721-old-verdicts-kept-tiles-off-a-disk.md) | fixed | a rule was suspended while old verdicts held the disk |
 | [N8900](N8900-an-early-bound-counts-as-a-late-one.md) | open | a timer's early bound counts as a late one, so a true timeout just before a gap is withdrawn |
 | [N8901](N8901-a-backlog-behind-a-retry-is-blamed.md) | fixed | an event that was queued behind a prompt retry was blamed |
+| [N8905](N8905-a-crash-loop-of-node-scripts-is-a-gap.md) | open | the events of Node scripts that keep dying in an outage are `clock` gaps |
 | [N8904](N8904-a-pause-counts-twice-in-a-stated-wait.md) | open | a node's pause counts twice in a stated wait, so true violations from before it are withdrawn |
 | [N8903](N8903-a-dead-script-is-a-gap-though-its-copy-is-sent.md) | fixed | a dead script that had never been heard was a `died` gap, though all its events were sent |
 | [N8902](N8902-wrong-times-that-withdrew-nothing.md) | fixed | wrong times that were told late withdrew too little, and too much |
