@@ -90,3 +90,11 @@ Two were true, and are fixed as [N8801](bugs/N8801-a-restored-lane-gives-up-what
 - On three nodes, `at most N times in any 2s` gave no false violation, and missed no failure. It had N of 2 and 3, and 1,500 keys near the window's edge from sources with bounds of 0, 20 and 50 ms. That was one run, with 2,309 violations and 1,478 inconclusive verdicts.
 - By reading, these wait for level 4: `ReadRules`, `EarlyRepeat`, `Passing`, the census's messages, the notes `FirstEvent` and `Backlog`, format 3 of late news, and stored troubles and ended alerts.
 - The gap of a rollback precedes its frontier even when it is pooled with others (N8651).
+
+## Before 0.5.0: what a tester of the feeds left
+
+| Lead | Seen |
+|---|---|
+| A Kafka record that counted, and that the schema registry can no longer read at a takeover, leaves no ID. A repeat with another schema would count | By reading |
+| A compacted topic with aborted transactions gets gaps after a restart, though no committed record has gone. The cleaner leaves the same hole for both | In a soak |
+| A run of the log agent with 1,000 pods had one verdict more than its violations, with no gap | Once. It was not kept |

@@ -30,15 +30,30 @@ The one that failed, with its control, is again that of the 300 resolved alerts.
 
 At 42d41d1f, after more fixes of the log agent, posts and receivers, the 41 cases ran again without their controls. All passed but that one.
 
+## The scripts of logs, patterns and tools
+
+They ran once each and one at a time, on four cores that builds and tests shared. Those of the tools are the four about wrong verdicts, endings and teams.
+
+| The tester had | Commit | Cases | Passed | Controls that passed |
+|---|---|---|---|---|
+| Log files | 9aa87bbb, and db1c7eaa for eight controls | 13 | 13 | 13 |
+| Patterns | 118eb36e | 12 | 11 | 12 |
+| The operator's tools | 118eb36e | 4 | 3 | 4 |
+
+| Did not pass | Cause | Now |
+|---|---|---|
+| A `lost` line without a pattern's text, in `check` | The script could not run, since `check` refuses that line and names the missing field. [N7011](bugs/N7011-a-pattern-is-treated-as-a-spelling.md) chose that | It stays so. No verdict is given, and the same case through the agent passes |
+| 24 acknowledgements of old violations | A node ran out of heap: [N9006](bugs/N9006-acknowledgements-fill-the-heap.md) | It passes at db1c7eaa with 12 million verdicts, and at each node in turn with 24 million. Every answer was a 503 that asks for a retry |
+
 ## Narrow cases that stay
 
 An earlier list had the losses and wrong answers that stood only under "Left". These are the feeds' and receivers', read against today's code.
 
 | Case | Now |
 |---|---|
-| A log comes and goes while the agent is down | A gap, unless another change explains its folder's time: [N8601](bugs/N8601-a-log-comes-and-goes-while-the-agent-is-down.md) |
+| A log comes and goes while the agent is down | A gap, unless another log's change explains its folder's time: [N8601](bugs/N8601-a-log-comes-and-goes-while-the-agent-is-down.md) |
 | Compaction that was turned off again, with transactions | Fixed: [V9](bugs/V9-kafka-promises-too-much.md) |
 | A lost copy of kept events | Fixed: [N8610](bugs/N8610-a-lost-copy-of-kept-events-is-never-made-again.md) |
 | Repeats through two gateways, or from beyond the window, and Debezium off the recipe | Their files have fixes, or say why two runs cannot be told apart. They were read, and not run again |
 | A lane fails over while Kafka is read again after a restore ([N290](bugs/N290-restored-vouch-still-withdraws.md)) | Not tried |
-| A deleted log whose writer the kernel will not tell of, as for an agent that is neither root nor the file's owner | Fixed if a new log is made in its place: [N8620](bugs/N8620-a-quiet-writer-of-a-deleted-log.md) |
+| A deleted log whose writer the kernel will not tell of, as for an agent that is neither root nor the file's owner | Fixed: [N8620](bugs/N8620-a-quiet-writer-of-a-deleted-log.md) |

@@ -96,6 +96,18 @@ These ran one at a time on four cores. `NotificationsTest` had the seed with whi
 | `PagesAcrossFailoverTest` | 7269b254 | 6 | 11 of 0.3 to 2 s | 1 | 27 s | 119 | passed |
 | `PagesAcrossFailoverTest` | 7269b254 | 2 | 6 of 1 to 3 s | 1 | 19 s | 139 | passed |
 
+## The console's tests, and those of Kafka's audit and of pages
+
+These ran once each at db1c7eaa, one row at a time, on four cores with six busy loops. The console's now share their set-up, in `ConsoleOnACluster`.
+
+| Class | Pauses of 0.3 to 2 s | Cases | Took | Load | Result |
+|---|---|---|---|---|---|
+| `ConsoleListsTest` | 19 | 8 | 60 s | 150 | passed |
+| `ConsoleTruthTest` | 15 | 11 | 64 s | 130 | passed |
+| `ConsoleDoubtTest` | 26 | 10 | 73 s | 76 | passed |
+| `PagesAcrossFailoverTest` | 10 | 1 | 30 s | 97 | passed |
+| `OffsetAuditTest`, `VerdictFinderTest`, `PagerDutyTest` | 11 | 32 | 41 s | 110 | passed, but for N8605's case, which is expected to fail |
+
 ## Not shaken
 
 `BenchTest`, `BenchShapesTest`, `ClientsInPodsTest`, `ClientInstallTest`, `FloodsTest`, `KubernetesTest`, `RepairedFoldersTest`, `SmallNodesTest`, `TwoReleasesTest`, the other cases of `OldDataFoldersTest`, the classes of `cli` that take under ten seconds, and the fault check.

@@ -10,6 +10,8 @@ State: fixed
 
 **Not used.** [N9005](N9005-questions-swamp-a-distant-broker.md)'s one question at a time. These go to particular brokers, so a frozen one would hold up every partition.
 
-**Test.** `GatheredCallsTest`. The tester's script now has no late record.
+**Test.** `GatheredCallsTest`. The tester's script had no late record in one run after the fix. All partitions were on time only after 61 s there, on cores that another cluster shared.
 
 **Cost.** Each such question waits 20 ms.
+
+**Left.** Each partition still reads its IDs again through a consumer of its own. A first start at a distance, which took 53 s for 200 partitions, was not timed again.
