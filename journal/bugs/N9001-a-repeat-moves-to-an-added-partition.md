@@ -1,6 +1,6 @@
 # N9001: a repeat counted twice after its topic had gained a partition
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester, which is a model, with a real broker: six false violations among ten keys.
 
@@ -14,4 +14,4 @@ A record with an unknown ID, from before that moment, is then a gap. The note ha
 **Cost.** With `--id-column` or Debezium, what is unread when a topic grows is a gap. Records with no times then need `--assume recent-repeats`, as they do once the window is full.
 
 **Left.** A producer keeps the old count until it refreshes its metadata, for up to five minutes by default. What it writes meanwhile and repeats afterwards still counts twice.
-Nothing in a record shows which count placed it, and doubting five minutes of every growth would cost more true alerts. The manual says to stop producers meanwhile.
+Nothing in a record shows which count placed it, and doubting five minutes of every growth would cost more true alerts. The manual says to stop producers meanwhile. `PartitionIdsTest.alsoThoseOfAProducerThatHadNotNoticed` is expected to fail.

@@ -796,7 +796,7 @@ read only by its author.
 | [N8619](N8619-a-later-log-accounts-for-an-archive.md) | fixed | a later log of the same name accounted for an archive that was never read |
 | [N8620](N8620-a-quiet-writer-of-a-deleted-log.md) | fixed | an agent that may not ask for a file's writers let go of a quiet service's old log |
 | [N9000](N9000-kafka-records-that-have-gone-are-repeated.md) | fixed | a repeat counted twice if Kafka had dropped its original while the command was down |
-| [N9001](N9001-a-repeat-moves-to-an-added-partition.md) | fixed | a repeat counted twice after its topic had gained a partition |
+| [N9001](N9001-a-repeat-moves-to-an-added-partition.md) | partly fixed | a repeat counted twice after its topic had gained a partition |
 | [N9002](N9002-kafka-alerts-refused-a-shared-file.md) | fixed | `kafka-alerts` refused a client's file that had a consumer's settings |
 | [N9003](N9003-an-upgraded-agent-doubts-an-empty-log.md) | fixed | an agent that was upgraded from 0.4.0 made a gap for each empty log |
 | [N9004](N9004-a-late-first-line-is-taken-for-a-copy.md) | fixed | a late first line of a new numbered log was passed over, and withdrew nothing |

@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.kafka;
 
+import io.slicewatch.testing.KnownBug;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.BEYOND_WINDOW;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.NONE;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.REPEAT;
@@ -208,6 +209,21 @@ class PartitionIdsTest {
       assertThat(write(60_001, 60_003, this::event)).containsOnly(NONE);
       note = ids.noteForSuccessor(written.size());
     }
+  }
+
+  @Test
+  @KnownBug("N9001")
+  void alsoThoseOfAProducerThatHadNotNoticed() {
+    long grownNs = nowMs * 1_000_000;
+    nowMs += 60_000;
+    List<Repetition> inTwoPartitions = new ArrayList<>();
+    for (int partition = 0; partition < 2; partition++) {
+      ids = newIds();
+      ids.allowForGrowth("", 3, grownNs);
+      inTwoPartitions.addAll(write(120_000, 120_001, this::event));
+    }
+
+    assertThat(inTwoPartitions).isNotEqualTo(List.of(NONE, NONE));
   }
 
   /** Kafka has dropped some offsets. An empty object stands for a transaction's marker. */
