@@ -1,6 +1,5 @@
 package io.slicewatch.feeds.kafka;
 
-import io.slicewatch.testing.KnownBug;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.BEYOND_WINDOW;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.NONE;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.REPEAT;
@@ -8,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.feeds.kafka.RecordReader.Repetition;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.traces.Assumption;
 import io.slicewatch.traces.TraceOptions;
 import java.util.ArrayList;
