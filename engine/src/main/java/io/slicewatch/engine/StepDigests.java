@@ -40,9 +40,14 @@ public final class StepDigests implements VerdictSink {
     return sink.isOverflowing();
   }
 
-  /** Takes an accepted event, with the fields that windows or look-ups have added. */
-  public void add(RuleVersion rule, byte[] fields) {
-    period(rule.key()).digest += Hashing.komihash5_0().hashBytesToLong(fields);
+  /**
+   * Takes an accepted event, with the fields that windows or look-ups have added. One that a
+   * stopped version gets for its races is left out: not every twin gets it in the same period.
+   */
+  public void add(RuleVersion rule, long timeNs, byte[] fields) {
+    if (timeNs < rule.untilNs()) {
+      period(rule.key()).digest += Hashing.komihash5_0().hashBytesToLong(fields);
+    }
   }
 
   /** Starts a rule's digest again, at its cut. */

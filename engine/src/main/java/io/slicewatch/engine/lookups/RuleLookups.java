@@ -265,7 +265,7 @@ final class RuleLookups {
           flush(joined);
           tellOfDrop(next, block, event);
         } else if (!next.isDropped && next.fields != null) {
-          digests.add(next.input.rule(), next.fields);
+          digests.add(next.input.rule(), next.placeNs, next.fields);
         }
         add(next.input, next.fields, block, event, joined);
       }

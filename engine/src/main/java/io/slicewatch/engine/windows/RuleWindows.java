@@ -296,7 +296,7 @@ final class RuleWindows {
       }
     }
     if (!step.isDropped) {
-      sink.add(now.version, step.fields);
+      sink.add(now.version, step.timeNs, step.fields);
     }
     if (now.keepsInstances
         && (step.isDropped || !owner.isFarFrom(now.farLimits(step.route.trigger()), step))) {
