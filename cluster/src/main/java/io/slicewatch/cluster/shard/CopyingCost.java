@@ -28,7 +28,7 @@ final class CopyingCost {
   /** Twins may leap a moment apart, as when a rule that held both back is removed. */
   private static final long SETTLED_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private final long firstCutNs;
+  private long firstCutNs;
   private long trailsSinceNs = Long.MAX_VALUE;
   private long measuredFromNs;
   private long measuredFromCpuNs;
@@ -37,10 +37,16 @@ final class CopyingCost {
   /** The CPU time that a stretch of event time has lately taken, over its length. */
   private double cores;
 
-  CopyingCost(long firstCutNs, long cpuNs) {
-    this.firstCutNs = firstCutNs;
-    this.measuredFromNs = firstCutNs;
-    this.measuredFromCpuNs = cpuNs;
+  /**
+   * The copy has a new state. What its events cost still holds, and a twin that now rests would not
+   * measure it again.
+   */
+  void startAt(long cutNs, long cpuNs) {
+    firstCutNs = cutNs;
+    measuredFromNs = cutNs;
+    measuredFromCpuNs = cpuNs;
+    trailsSinceNs = Long.MAX_VALUE;
+    eventsPerNs = 0;
   }
 
   /** Takes the copy's cut, and all the events and CPU time that it has had. */

@@ -44,6 +44,7 @@ final class ShardSite implements VerdictSink {
   final VerdictPublisher publisher;
   final Withdrawals withdrawals = new Withdrawals(this);
   final RuleCrashes crashes = new RuleCrashes(this);
+  final CopyingCost copyingCost = new CopyingCost();
   final TileFolder tiles;
 
   /** The tiles that the checkpoints on disk may name. */

@@ -3,6 +3,7 @@ package io.slicewatch.cluster.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.shard.CopyingCost.Choice;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,7 +30,7 @@ class CopyingCostTest {
       long transferSeconds,
       boolean isDue,
       Choice expected) {
-    CopyingCost cost = new CopyingCost(0, 0);
+    CopyingCost cost = new CopyingCost();
     cost.reached(600 * SECOND_NS, 600 * eventsPerSecond, (long) (600 * cores * SECOND_NS));
 
     assertThat(
@@ -37,5 +38,16 @@ class CopyingCostTest {
                 trailSeconds * SECOND_NS, stateMiB << 20, transferSeconds * SECOND_NS, isDue))
         .as(situation)
         .isEqualTo(expected);
+  }
+
+  @Test
+  void aTwinThatRestsOnANewStateStillKnowsWhatItsEventsCost() {
+    CopyingCost cost = new CopyingCost();
+    cost.reached(10 * SECOND_NS, 100_000, 10 * SECOND_NS);
+
+    cost.startAt(60 * SECOND_NS, 10 * SECOND_NS);
+    cost.reached(60 * SECOND_NS, 0, 10 * SECOND_NS);
+
+    assertThat(cost.choose(50 * SECOND_NS, 10 << 20, 0, true)).isEqualTo(Choice.COPY_AT_ONCE);
   }
 }
