@@ -8,7 +8,7 @@ Their finds have files in [bugs](bugs/README.md). **The fixes of endings, of the
 | A node that goes back to 0.4.0 keeps its tiles on disk | Once. It is [N8806](bugs/N8806-going-back-leaves-tiles.md) |
 | A lost node's copies are rebuilt on survivors that lack the memory, which could cost a rule its instances. See [the run](ten-minutes-of-backlog.md#what-it-showed) | Once, with no rule suspended |
 | Two scenarios of the record check under a backlog, with a kill and with an outage, failed. Lists lacked instances, which fits the first page's `as_of`. The second also had 53 needless `inconclusive` verdicts, mostly `late`. The other seven were not run | Once each, at a load of over 50 |
-| `can-stop --wait` rightly said no for 100 s, as the twin lost ground. So its script could not finish | The same |
+| `can-stop --wait` rightly said no for 100 s, as the twin lost ground. So its script could not finish. It is traced, as [N8151](bugs/N8151-twins-on-small-nodes-trail-for-good.md) and [N8462](bugs/N8462-alerts-are-late-after-an-allowed-stop.md) | The same |
 | Chains of edits and rollbacks had 19 violations that a checker did not expect. It does not model lengthened timers, which all five that were read had | Once. Not a bug, as far as can be told. `ChainsOfEditsTest` holds each violation of such chains to the plain words of its text, and passed 15,000 seeds. In 210 more edits on a real cluster, those that a model read were of timers that had begun under the shorter text |
 
 A seventh model only read the changes from 32fab7040 to 3ad403aa. Its first lead was a false violation, which is [fixed](bugs/N5200-first-day-blames-the-past.md). These are its others, with the lines of 3ad403aa.

@@ -39,6 +39,7 @@ No node died with its own heap, before or after. So one was given 160 MiB, as if
 |---|---|---|---|
 | Before, one run | Rose from 142 to 153 | 191 of 1,576 | Ran out of heap after about a minute |
 | After, one run | 111 to 132 | 436 of 2,653 | Shed twice, and lived |
+| After, with 152 MiB | 111 to 123 | 419 of 2,705 | Shed five times, and lived |
 
 ## Cost
 

@@ -17,10 +17,19 @@ So they never leave sooner than before, and small windows beside many rows stay 
 
 **The first fix** moved the half to three quarters. The script passed after a burst of 25 s, and failed after one of 33 s. And one large copy and its snapshot could then have taken 135% of the memory.
 
+| With the fix, one run each | A copy's state | Outcome |
+|---|---|---|
+| Nodes of 3 GiB, a burst of 15,000 events/s | 300 MiB | Alerts were at most 1.5 s late |
+| The same at 27,000 | 465 MiB | Two of those and their snapshots do not fit in 1,331 MiB. Alerts fell over a minute behind, with no stop |
+| Nodes of 5 GiB, at 22,000 | 445 MiB | At most 1.9 s late |
+
+Those were runs of a copy that prints more. The script sizes its burst by the CPU that it finds, and **it still does not pass**: in its run and in its control's, `can-stop` kept saying no.
+
 `can-stop` is as it was. Saying no while any twin trails would have prevented neither run.
 
 **Cost.** Two additions for each change of an entry.
 
 **Left.** Busy windows that do not fit beside their snapshot still go to and fro, where busy rows would stay. A map that has grown wastes up to half of its memory, which brings that sooner. `can-stop` does not foresee it.
+The next step would be a snapshot whose pieces can go to disk, so that no room need be kept for it. Keeping room for only one of a node's snapshots was not built: two at once could then exceed the node's memory.
 
 **Tests.** `MemoryUseTest.busyWindowsAndLookUpsStayInTheirMapsForAsLongAsASpareStateMay` and `theRoomForASnapshotOfWindowsIsKeptOnceWhetherOrNotOneIsTaken` failed before. `busyWindowsStayInTheirMapsUntilMemoryIsFull` is expected to fail.

@@ -12,7 +12,7 @@ State: fixed
 A lost or drained copy goes to a disk that has that much, or else to one that the lanes can do without. If there is neither, the range keeps the copies that it has, and `status` gives both figures. The balancer moves no copy to such a disk, cuts a range only if the disks together could hold its pieces, and gives those to disks with room.
 A new leader first waits, for up to a minute, until it has heard the range's size. [One budget for a disk](../one-budget-for-a-disk.md#a-copy-that-fits-nowhere) has the options.
 
-**The first fix was wrong** in one part. It still rebuilt on a disk that had no room for events anyway, since that could do no harm. Another tester (a model) showed that a disk seems so for a second whenever it writes a checkpoint, and the copy was then made after all. That exception is gone.
+**The first fix was wrong** in one part. It still rebuilt on a disk that had no room for events anyway, since that could do no harm. Another tester (a model) showed that a disk seems so for a second whenever it writes a checkpoint, and the copy was then made after all. That exception is gone, and that tester's script passes.
 
 Only placement changes, so no verdict can.
 

@@ -22,4 +22,4 @@ State: fixed
 **Left.** A node that returns with an old copy of its disk has the same folder, so what that lacks is copied after six minutes, and `status` waits only during the copy. So it is if the other holder restarts within the 40 s.
 The wait comes with a heartbeat, up to a second after the map.
 
-**Tests.** `KeptEventsTest.statusWaitsForThatOnceTheDiskIsKnownToBeGone` and `LostDiskWatchTest`.
+**Tests.** `KeptEventsTest.statusWaitsForThatOnceTheDiskIsKnownToBeGone` failed before, and `LostDiskWatchTest` has the cases. The tester's script now finds 50 of 50 events.

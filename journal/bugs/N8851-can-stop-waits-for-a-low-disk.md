@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** It passes over that wait. A disk that has no room, or that holds a lane back, has a wait of its own, which still counts.
 
-**Test.** `RestingTwinTest.butItCanThoughBalancingWaitsForTheTwinsDisk`.
+**Test.** `RestingTwinTest.butItCanThoughBalancingWaitsForTheTwinsDisk` failed before. The tester's script passes.

@@ -912,6 +912,7 @@ read only by its author.
 | [N8463](N8463-a-replacement-fills-a-small-disk.md) | fixed | a lost copy was rebuilt on a disk that is too small, and all intake stopped |
 | [N8850](N8850-replacing-disks-loses-kept-events.md) | fixed | replacing each machine's disk in turn lost all kept events |
 | [N8851](N8851-can-stop-waits-for-a-low-disk.md) | fixed | `can-stop --wait` never returned while a partner's disk was low |
+| [N8852](N8852-a-resting-twin-forgets-what-its-events-cost.md) | fixed | a twin that rested on a new state did not copy again |
 | [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
