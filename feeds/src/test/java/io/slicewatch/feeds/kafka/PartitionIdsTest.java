@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.feeds.kafka.RecordReader.Repetition;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.traces.Assumption;
 import io.slicewatch.traces.TraceOptions;
 import java.util.ArrayList;
@@ -208,6 +209,21 @@ class PartitionIdsTest {
       assertThat(write(60_001, 60_003, this::event)).containsOnly(NONE);
       note = ids.noteForSuccessor(written.size());
     }
+  }
+
+  @Test
+  @KnownBug("N9001")
+  void alsoThoseOfAProducerThatHadNotNoticed() {
+    long grownNs = nowMs * 1_000_000;
+    nowMs += 60_000;
+    List<Repetition> inTwoPartitions = new ArrayList<>();
+    for (int partition = 0; partition < 2; partition++) {
+      ids = newIds();
+      ids.allowForGrowth("", 3, grownNs);
+      inTwoPartitions.addAll(write(120_000, 120_001, this::event));
+    }
+
+    assertThat(inTwoPartitions).isNotEqualTo(List.of(NONE, NONE));
   }
 
   /** Kafka has dropped some offsets. An empty object stands for a transaction's marker. */
