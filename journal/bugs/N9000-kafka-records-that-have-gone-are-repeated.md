@@ -21,5 +21,7 @@ The note leaves out records that were read ahead of the cluster, since a success
 **Test.** `PartitionIdsTest.soDoTheLastOnes` and the three after it. The tester's script failed before and passes now, in both forms.
 
 **Cost.** After a takeover in a partition that has lost some of its window, a new record that is older than one that had counted is a gap.
+Records with no times now need `--assume recent-repeats` also where all of a partition has expired, as they did where some had.
+In another model's two runs with kills, pauses and added partitions, no repeat counted among about 4,300 records. With compaction, 35 of 61 planted failures had no verdict of their own, among 190 of gaps. They were not matched to those one by one.
 
 **Left.** With no note, as at a first start or after 0.4.0, a hole that a record follows is still bounded by that record.
