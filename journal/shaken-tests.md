@@ -110,6 +110,18 @@ These ran once each at db1c7eaa, one row at a time, on four cores with six busy 
 
 ## Not shaken
 
-`BenchTest`, `BenchShapesTest`, `ClientsInPodsTest`, `ClientInstallTest`, `FloodsTest`, `KubernetesTest`, `RepairedFoldersTest`, `SmallNodesTest`, `TwoReleasesTest`, the other cases of `OldDataFoldersTest`, the classes of `cli` that take under ten seconds, and the fault check.
+`RepairedFoldersTest`, `SmallNodesTest`, the other cases of `OldDataFoldersTest`, the classes of `cli` that take under ten seconds, and the fault check.
 
 `LocalFaultsTest` passed once at 2c27d84d without `shake`, in 241 s on five shared cores. In CI at a load of 250 it [did not catch up in time](bugs/N8652-the-fault-check-doubted-a-true-mass-loss.md).
+
+## Before the last fixes
+
+These passed at 123134e0, one at a time on four shared cores, with one busy loop and pauses of 0.3 to 2 s. The load was 66 to 99.
+
+| Class | Cases | Took |
+|---|---|---|
+| `KafkaTest` | 8 | 163 s |
+| `SecuredClusterTest` | 9 | 202 s |
+| `BenchTest`, `BenchShapesTest` | 5, 17 | 114 s, 37 s |
+| `ClientsInPodsTest`, `ClientInstallTest` | 11, 4 | 104 s, 16 s |
+| `FloodsTest`, `KubernetesTest`, `TwoReleasesTest` | 2, 8, 2 | 30 s, 116 s, 33 s |
