@@ -33,5 +33,6 @@ That thousand had six failures. These are the ones that nobody had traced, with 
 | `118eb36e` | 16600000000 | 18 of 20 | The oracle, twice: [N8805](bugs/N8805-the-oracle-demanded-a-trim-inside-a-delivery.md) |
 | `3249a918` | 14700000000 | 599 of 600 | The oracle: [N8807](bugs/N8807-the-oracle-allowed-no-gap-for-a-newcomer-after-a-jump.md) |
 | `3249a918` | 15700000000 | 200 of 200 | |
+| `200d5d5d` | 14800000000 | 699 of 700 | The product, with a false violation: [N8808](bugs/N8808-a-window-that-may-have-been-zero-divides.md) |
 
-Each of those four seeds passes with its check replaced.
+Each of those five seeds now passes.

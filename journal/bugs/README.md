@@ -966,3 +966,4 @@ read only by its author.
 | [N8807](N8807-the-oracle-allowed-no-gap-for-a-newcomer-after-a-jump.md) | fixed | the oracle allowed no gap for a source that is born while nodes dispute a jump |
 | [N8959](N8959-ranges-left-needless-doubt.md) | partly fixed | the ranges of N8951 made suspects of certain violations |
 | [N8960](N8960-an-overtaking-events-stored-time-was-exact.md) | fixed | a time that an overtaking event had stored was taken as exact |
+| [N8808](N8808-a-window-that-may-have-been-zero-divides.md) | partly fixed | a step that may have divided by an empty window left no doubt |

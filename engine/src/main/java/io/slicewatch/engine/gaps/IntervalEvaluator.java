@@ -59,7 +59,7 @@ public final class IntervalEvaluator {
    * Whether anything evaluated so far overflowed whatever the unknown values were. One that only
    * some values would overflow does not count: a gap is taken to hold none of those.
    */
-  boolean mayOverflow() {
+  public boolean mayOverflow() {
     return mayOverflow;
   }
 

@@ -330,6 +330,12 @@ final class RuleWindows {
           doubt.frozenNs == WindowDoubt.NO_TIME || id == doubt.freezingEventId ? id : 0;
       doubt.frozenNs = step.timeNs;
     }
+    if (plan.dividesByWindow(step.route.trigger())
+        && !step.isDropped
+        && new StepRanges(plan, step).mayDivideByZero()) {
+      doubt.freezingEventId = 0;
+      doubt.frozenNs = step.timeNs;
+    }
     if (doubt.wasLiveAtEdit
         && !step.isDropped
         && step.timeNs <= plan.version.windowsLingerUntilNs()) {

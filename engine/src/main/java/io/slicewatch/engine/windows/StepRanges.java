@@ -80,6 +80,40 @@ final class StepRanges {
     return !isSettled(false) && mayOverflow;
   }
 
+  /** Whether some window may truly have been 0, unlike by the stamps, so that the step overflows. */
+  boolean mayDivideByZero() {
+    return IntStream.range(0, owner.logs.length)
+        .anyMatch(window ->
+            mayBeZero(window, false) && mayBeZero(window, true) && overflowsIfZero(window));
+  }
+
+  /** The range of a least or greatest that may be absent is open at one end, and says nothing. */
+  private boolean mayBeZero(int window, boolean weighsEach) {
+    WindowRange range = range(window, weighsEach);
+    Value value = range.value();
+    boolean isOpen = plan.windows.get(window).kind().mayBeAbsent() && !range.second().isExact();
+    return !isOpen && !value.isExact() && value.low() <= 0 && value.high() >= 0;
+  }
+
+  private boolean overflowsIfZero(int window) {
+    for (int index = 0; index < owner.logs.length; index++) {
+      assume(index, range(index, true));
+    }
+    fields.put(plan.windows.get(window).fields().getFirst().name(), Value.of(0));
+    for (Transition line : linesThatMayBeTried()) {
+      if (mayHold(line.guard())) {
+        line.assignments().forEach(set -> valueOf(set.value()));
+      }
+    }
+    return intervalEvaluator.mayOverflow();
+  }
+
+  private void assume(int window, WindowRange range) {
+    List<EventSchema.Field> names = plan.windows.get(window).fields();
+    fields.put(names.getLast().name(), range.second());
+    fields.put(names.getFirst().name(), range.value());
+  }
+
   /** The first later racer that has surely come before the step, if the step's sum overflows. */
   @Nullable WindowStep neededToFreeze() {
     return laterRacers()
@@ -152,10 +186,8 @@ final class StepRanges {
         range.open();
       }
       Window window = plan.windows.get(index);
-      List<EventSchema.Field> names = window.fields();
-      fields.put(names.getLast().name(), range.second());
-      fields.put(names.getFirst().name(), range.value());
-      if (!range.value().isExact() || (names.size() > 1 && !range.second().isExact())) {
+      assume(index, range);
+      if (!range.value().isExact() || (window.fields().size() > 1 && !range.second().isExact())) {
         inexact.add(window);
       }
       if (window.kind() == Window.Kind.SUM && !range.second().isExact()) {

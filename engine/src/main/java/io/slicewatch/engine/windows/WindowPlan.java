@@ -70,6 +70,7 @@ public final class WindowPlan {
   private final List<FarLimits> farLimits;
   private final BitSet readers = new BitSet();
   private final BitSet steered = new BitSet();
+  private final BitSet dividers = new BitSet();
   private final Map<Route, List<@Nullable Intake>> intakes = new HashMap<>();
 
   /** Takes a version as it is at some time, which leaves out the edits that are still to come. */
@@ -98,6 +99,7 @@ public final class WindowPlan {
             .toList();
     for (int trigger = 0; trigger < linesByTrigger.size(); trigger++) {
       readers.set(trigger, lines(trigger).stream().anyMatch(this::readsWindow));
+      dividers.set(trigger, lines(trigger).stream().anyMatch(this::dividesByWindow));
       steered.set(trigger, writesAfterReading(rule.triggers().get(trigger)));
     }
     this.farLimits =
@@ -161,6 +163,20 @@ public final class WindowPlan {
             lines(state, trigger)
                 .dropWhile(line -> !readsWindow(line))
                 .anyMatch(WindowPlan::writes));
+  }
+
+  boolean dividesByWindow(int trigger) {
+    return dividers.get(trigger);
+  }
+
+  private boolean dividesByWindow(Transition line) {
+    List<Expr> parts = new ArrayList<>();
+    line.forEachExpr(parts::add);
+    return parts.stream()
+        .anyMatch(part ->
+            part instanceof Expr.Binary binary
+                && binary.operator() == Expr.Operator.DIVIDE
+                && windows.stream().anyMatch(window -> window.isReadIn(binary.right())));
   }
 
   boolean readsWindow(int trigger) {

@@ -336,6 +336,48 @@ final class IndirectDoubtTest extends StampedScenarios {
         .containsExactly("suspect 20000");
   }
 
+  /** The window has one event by the stamps. From 1990 ms on it may truly be empty. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "sum(a.n)|1990|on b if round(n / w) > 99 fail \"y\"|suspect",
+        "count(a)|1990|on b if round(n / w) > 99 fail \"y\"|suspect",
+        "count(a)|1990|on b set t = round(n / w)|suspect",
+        "count(a)|1500|on b if round(n / w) > 99 fail \"y\"|violation",
+        "sum(a.n)|1990|on b if w != 0 and round(n / w) > 99 fail \"y\"|violation",
+        "count(a)|1990|on b if w > 0 and round(n / w) > 99 fail \"y\"|violation",
+        "count(a)|1990|on b if w == 0 on b if round(n / w) > 99 fail \"y\"|violation",
+        "max(a.n)|1990|on b if has(w) and round(n / w) > 99 fail \"y\"|violation",
+      })
+  void soDoesOneThatMayHaveDividedByAnEmptyWindow(
+      String window, long readMs, String lines, String verdict) {
+    emit(1000, 50, "x", "a", 3);
+    emit(readMs, 50, "y", "b", 1);
+    emit(20_000, 0, "x", "c");
+    String rule =
+        rule(
+            "var t: int = 0 window w = %s in any 1s state s { %s on c fail \"x\" }"
+                .formatted(window, lines));
+
+    assertThat(failures(rule)).containsExactly(verdict + " 20000");
+    assertTwinsAgree(rule);
+  }
+
+  @Test
+  @KnownBug("N8808")
+  void andOneWhoseDivisorIsWorkedOutFromAWindow() {
+    emit(1000, 50, "x", "a", 3);
+    emit(1500, 50, "x", "a", 3);
+    emit(1990, 50, "y", "b", 1);
+    emit(20_000, 0, "x", "c");
+    String body =
+        "window w = count(a) in any 1s"
+            + " state s { on b if round(n / (w - 1)) > 99 fail \"y\" on c fail \"x\" }";
+
+    assertThat(failures(rule(body))).containsExactly("suspect 20000");
+  }
+
   @Test
   void soDoesOneThatAnotherMatchFreezes() {
     emit(1000, 50, "x", "a", Long.MAX_VALUE);
