@@ -16,6 +16,9 @@ Asking whether the divisor's range includes 0 was dropped. A guard such as `w !=
 
 **Test.** The first two cases of `IndirectDoubtTest.soDoesOneThatMayHaveDividedByAnEmptyWindow` and the seed failed before. Four cases show that guards keep their violations.
 
+**The oracle** then demanded a violation of another key in that seed, whose window may have been empty too. It tries orders but keeps each event's time, as in [N8410](N8410-the-oracle-ignored-an-overflow-at-a-windows-edge.md).
+It now demands none after a step that divides by a window which, by its own bounds, may be 0. It does not look at guards there.
+
 **Cost.** One more range for each step of a trigger that divides by a window. A rule that guards by one window and divides by another is in doubt for a key once the second may have been 0 while the guard may have held.
 
 **Left.** These are not tried, so a key that has truly stopped there may still get violations whose own conditions hold. `andOneWhoseDivisorIsWorkedOutFromAWindow` is expected to fail.

@@ -170,13 +170,7 @@ public final class WindowPlan {
   }
 
   private boolean dividesByWindow(Transition line) {
-    List<Expr> parts = new ArrayList<>();
-    line.forEachExpr(parts::add);
-    return parts.stream()
-        .anyMatch(part ->
-            part instanceof Expr.Binary binary
-                && binary.operator() == Expr.Operator.DIVIDE
-                && windows.stream().anyMatch(window -> window.isReadIn(binary.right())));
+    return windows.stream().anyMatch(window -> window.isInDivisorOf(line));
   }
 
   boolean readsWindow(int trigger) {

@@ -77,6 +77,16 @@ public record Window(String name, Kind kind, FieldType type, List<Feed> feeds, l
     return parts.stream().anyMatch(this::isReadAs);
   }
 
+  public boolean isInDivisorOf(Transition line) {
+    List<Expr> parts = new ArrayList<>();
+    line.forEachExpr(parts::add);
+    return parts.stream()
+        .anyMatch(part ->
+            part instanceof Expr.Binary binary
+                && binary.operator() == Expr.Operator.DIVIDE
+                && isReadIn(binary.right()));
+  }
+
   public @Nullable Feed feedOf(Trigger trigger) {
     return feeds.stream().filter(feed -> feed.trigger.equals(trigger)).findFirst().orElse(null);
   }

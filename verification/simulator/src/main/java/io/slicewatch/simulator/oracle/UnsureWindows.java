@@ -58,12 +58,14 @@ final class UnsureWindows {
   }
 
   /**
-   * The earliest time at which a sum overflows only if an event at its window's far end is inside.
-   * The clocks allow that, and the instance then has no more failures, but no order shows it.
+   * The earliest time at which a sum overflows only if an event at its window's far end is inside,
+   * or a divisor may be 0. The clocks allow that, and the instance then has no more failures, but no order shows it.
    */
   long firstFrozenByAnEdgeNs() {
     return unsure.stream()
-        .filter(reader -> rule.windows().stream().anyMatch(sum -> edgeMayOverflow(sum, reader)))
+        .filter(reader ->
+            rule.windows().stream()
+                .anyMatch(each -> edgeMayOverflow(each, reader) || mayDivideByZero(each, reader)))
         .mapToLong(TrueEvent::earliestNs)
         .min()
         .orElse(Long.MAX_VALUE);
@@ -93,6 +95,37 @@ final class UnsureWindows {
     BigDecimal most = atEdge.stream().filter(n -> n.signum() > 0).reduce(sure, BigDecimal::add);
     BigDecimal least = atEdge.stream().filter(n -> n.signum() < 0).reduce(sure, BigDecimal::add);
     return !atEdge.isEmpty() && !(fits(most, window) && fits(least, window));
+  }
+
+  private boolean mayDivideByZero(Window window, TrueEvent reader) {
+    if (linesFromFirstRead(reader).noneMatch(window::isInDivisorOf)) {
+      return false;
+    }
+    BigDecimal least = BigDecimal.ZERO;
+    BigDecimal most = BigDecimal.ZERO;
+    int step = slice.indexOf(reader);
+    for (int other = 0; other < slice.size(); other++) {
+      TrueEvent event = slice.get(other);
+      boolean mayBeInside =
+          event.latestNs() >= reader.earliestNs() - window.durationNs()
+              && event.earliestNs() <= reader.latestNs();
+      boolean isInside =
+          other == step
+              || (other < step
+                  && event.isAccepted()
+                  && !race(step, other)
+                  && event.earliestNs() >= reader.latestNs() - window.durationNs());
+      for (Window.Feed feed : window.feeds()) {
+        Object value = feed.field() == null ? 1 : event.fields().get(feed.field().name());
+        if (mayBeInside && value instanceof Number && reaches(event, feed.trigger())) {
+          BigDecimal amount = new BigDecimal(value.toString());
+          boolean isSure = isInside && feed.condition() == null && !window.kind().mayBeAbsent();
+          least = isSure || amount.signum() < 0 ? least.add(amount) : least;
+          most = isSure || amount.signum() > 0 ? most.add(amount) : most;
+        }
+      }
+    }
+    return least.signum() <= 0 && most.signum() >= 0;
   }
 
   private static boolean fits(BigDecimal total, Window window) {
