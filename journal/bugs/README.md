@@ -968,3 +968,4 @@ read only by its author.
 | [N8959](N8959-ranges-left-needless-doubt.md) | partly fixed | the ranges of N8951 made suspects of certain violations |
 | [N8960](N8960-an-overtaking-events-stored-time-was-exact.md) | fixed | a time that an overtaking event had stored was taken as exact |
 | [N8808](N8808-a-window-that-may-have-been-zero-divides.md) | partly fixed | a step that may have divided by an empty window left no doubt |
+| [N8809](N8809-a-backtest-reports-a-key-again-after-a-hole.md) | open | a backtest with a hole reports a key that can fail only once a second time |
