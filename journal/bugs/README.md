@@ -796,7 +796,7 @@ read only by its author.
 | [N8619](N8619-a-later-log-accounts-for-an-archive.md) | fixed | a later log of the same name accounted for an archive that was never read |
 | [N8620](N8620-a-quiet-writer-of-a-deleted-log.md) | fixed | an agent that may not ask for a file's writers let go of a quiet service's old log |
 | [N9000](N9000-kafka-records-that-have-gone-are-repeated.md) | fixed | a repeat counted twice if Kafka had dropped its original while the command was down |
-| [N9001](N9001-a-repeat-moves-to-an-added-partition.md) | fixed | a repeat counted twice after its topic had gained a partition |
+| [N9001](N9001-a-repeat-moves-to-an-added-partition.md) | partly fixed | a repeat counted twice after its topic had gained a partition |
 | [N9002](N9002-kafka-alerts-refused-a-shared-file.md) | fixed | `kafka-alerts` refused a client's file that had a consumer's settings |
 | [N9003](N9003-an-upgraded-agent-doubts-an-empty-log.md) | fixed | an agent that was upgraded from 0.4.0 made a gap for each empty log |
 | [N9004](N9004-a-late-first-line-is-taken-for-a-copy.md) | fixed | a late first line of a new numbered log was passed over, and withdrew nothing |
@@ -912,6 +912,7 @@ read only by its author.
 | [N8463](N8463-a-replacement-fills-a-small-disk.md) | fixed | a lost copy was rebuilt on a disk that is too small, and all intake stopped |
 | [N8850](N8850-replacing-disks-loses-kept-events.md) | fixed | replacing each machine's disk in turn lost all kept events |
 | [N8851](N8851-can-stop-waits-for-a-low-disk.md) | fixed | `can-stop --wait` never returned while a partner's disk was low |
+| [N8852](N8852-a-resting-twin-forgets-what-its-events-cost.md) | fixed | a twin that rested on a new state did not copy again |
 | [N8104](N8104-twins-give-up-their-state-together.md) | fixed | after a long catch-up many twins give up their state at once, and a failover then replays minutes |
 | [N8105](N8105-a-longer-period-counted-as-delay.md) | fixed | a lane's longer period was counted against its nodes |
 | [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |
@@ -944,6 +945,7 @@ read only by its author.
 | [N8721](N8721-old-verdicts-kept-tiles-off-a-disk.md) | fixed | a rule was suspended while old verdicts held the disk |
 | [N8900](N8900-an-early-bound-counts-as-a-late-one.md) | open | a timer's early bound counts as a late one, so a true timeout just before a gap is withdrawn |
 | [N8901](N8901-a-backlog-behind-a-retry-is-blamed.md) | fixed | an event that was queued behind a prompt retry was blamed |
+| [N8905](N8905-a-crash-loop-of-node-scripts-is-a-gap.md) | open | the events of Node scripts that keep dying in an outage are `clock` gaps |
 | [N8904](N8904-a-pause-counts-twice-in-a-stated-wait.md) | open | a node's pause counts twice in a stated wait, so true violations from before it are withdrawn |
 | [N8903](N8903-a-dead-script-is-a-gap-though-its-copy-is-sent.md) | fixed | a dead script that had never been heard was a `died` gap, though all its events were sent |
 | [N8902](N8902-wrong-times-that-withdrew-nothing.md) | fixed | wrong times that were told late withdrew too little, and too much |
