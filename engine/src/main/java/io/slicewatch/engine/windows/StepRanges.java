@@ -80,7 +80,9 @@ final class StepRanges {
     return !isSettled(false) && mayOverflow;
   }
 
-  /** Whether some window may truly have been 0, unlike by the stamps, so that the step overflows. */
+  /**
+   * Whether some window may truly have been 0, unlike by the stamps, so that the step overflows.
+   */
   boolean mayDivideByZero() {
     return IntStream.range(0, owner.logs.length)
         .anyMatch(window ->

@@ -59,7 +59,8 @@ final class UnsureWindows {
 
   /**
    * The earliest time at which a sum overflows only if an event at its window's far end is inside,
-   * or a divisor may be 0. The clocks allow that, and the instance then has no more failures, but no order shows it.
+   * or a divisor may be 0. The clocks allow that, and the instance then has no more failures, but
+   * no order shows it.
    */
   long firstFrozenByAnEdgeNs() {
     return unsure.stream()
