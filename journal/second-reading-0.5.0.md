@@ -175,3 +175,4 @@ A model that wrote none of them read these at 3249a9187.
 | `BacktestJudge`, for [N8800](bugs/N8800-a-drain-drops-a-cut-off-nodes-events.md) | Sound |
 | `RuleJudge`, for [S5](bugs/S5-loosened-oracles.md) | Sound, and stricter |
 | `Strain`, for [N8805](bugs/N8805-the-oracle-demanded-a-trim-inside-a-delivery.md) | It demanded nothing of a lane if one delivery spanned its whole backlog. Each lane's trim must now also advance |
+| [N8808](bugs/N8808-a-window-that-may-have-been-zero-divides.md), read later | The product's change is sound. `UnsureWindows.mayDivideByZero` is right for a divisor with no guard, and wider than the engine for one with a guard. Only `IndirectDoubtTest` holds those |

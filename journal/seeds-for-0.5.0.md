@@ -1,6 +1,6 @@
 # New seeds for 0.5.0
 
-The aim was 1,000 new mixed seeds that break no invariant. **It was not met:** the last 1,000 had six failures. None showed a lost alert or a false verdict, but a run stops at its first failure.
+The aim was 1,000 new mixed seeds that break no invariant. **It was not met:** [the last 1,000](#the-last-thousand) had three failures. One is a false violation in a backtest. A run stops at its first failure.
 Seeds from 15000000000 have a backlog, and those from 16000000000 are [strained](strained-seeds.md).
 
 | Commit | From | Passed | Failures |
@@ -36,3 +36,21 @@ That thousand had six failures. These are the ones that nobody had traced, with 
 | `200d5d5d` | 14800000000 | 699 of 700 | The product, with a false violation: [N8808](bugs/N8808-a-window-that-may-have-been-zero-divides.md) |
 
 Each of those five seeds now passes.
+
+## The last thousand
+
+These had never been run, and were run once, at `5d97c105`.
+
+| From | Passed | Failures |
+|---|---|---|
+| 14900000000 | 748 of 750 | 14900000378 and 14900000651 |
+| 15900000000 | 230 of 230 | |
+| 16900000000 | 19 of 20 | 16900000007 |
+
+| Seed | What it shows | State |
+|---|---|---|
+| 14900000378 | Twins say that they differ, after a rule with windows was suspended and resumed. Their states were equal, and only the sums of their steps were not. The seed passes at `118eb36e` | Fixed since, and in `seeds.csv` |
+| 14900000651 | A false violation in a backtest with a hole | [N8809](bugs/N8809-a-backtest-reports-a-key-again-after-a-hole.md) |
+| 16900000007 | A suspect after a restore, which may be the oracle's mistake | [N8810](bugs/N8810-a-restore-after-full-disks-doubts-another-lanes-types.md) |
+
+The product changed after that commit, and no thousand has followed.

@@ -62,6 +62,8 @@ The second at first began 1 s before the clock went wrong, and failed one right 
 **Left.**
 
 - A late event that a look-up needs, or an unsure match, excuses doubt for the rest of the run. The oracle does not work out when such doubt times out.
+- `UnsureWindows.mayDivideByZero` is right for a divisor with no guard, and wider than the engine for one with a guard. Only `IndirectDoubtTest` holds those.
+- The gap of [N8807](N8807-the-oracle-allowed-no-gap-for-a-newcomer-after-a-jump.md) is allowed without asking whether the jump could have been outvoted.
 - Seeds with very little memory have their changes of rules refused ([mixed seeds](../mixed-seeds.md)). By `RuleMemory`'s limits a fifth of all seeds take none, and another fifth at most four. A node that stated more memory than it has would need a switch in the product.
 - Seed 61000300 once had a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 posts that were stamped after a jump were refused as future, and the oracle looked for their gap at the stated time. Both pass now only because their histories have changed.
 - The oracle still accepts a suspect in place of a violation from a rule that reads dates, once wall clocks have been wrong (V14).
