@@ -296,7 +296,7 @@ final class RuleWindows {
       }
     }
     if (!step.isDropped) {
-      sink.add(now.version, step.fields);
+      sink.add(now.version, step.timeNs, step.fields);
     }
     if (now.keepsInstances
         && (step.isDropped || !owner.isFarFrom(now.farLimits(step.route.trigger()), step))) {
@@ -328,6 +328,12 @@ final class RuleWindows {
       long id = needed == null ? 0 : needed.eventId();
       doubt.freezingEventId =
           doubt.frozenNs == WindowDoubt.NO_TIME || id == doubt.freezingEventId ? id : 0;
+      doubt.frozenNs = step.timeNs;
+    }
+    if (plan.dividesByWindow(step.route.trigger())
+        && !step.isDropped
+        && new StepRanges(plan, step).mayDivideByZero()) {
+      doubt.freezingEventId = 0;
       doubt.frozenNs = step.timeNs;
     }
     if (doubt.wasLiveAtEdit
