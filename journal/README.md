@@ -215,6 +215,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [fault-check](fault-check.md): Judging a cluster from outside
 - [behind-changes-nothing](behind-changes-nothing.md): Does being behind change anything but the time?
 - [seeds-for-0.5.0](seeds-for-0.5.0.md): New seeds for 0.5.0
+- [record-check-for-0.5.0](record-check-for-0.5.0.md): The record check, before 0.5.0
 - [strained-seeds](strained-seeds.md): Seeds that meet the product's own limits
 - [every-history](every-history.md): One oracle for gaps and races
 - [test-drivers](test-drivers.md): Test drivers, saved runs, and a review of changed checks

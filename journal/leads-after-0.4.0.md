@@ -98,3 +98,19 @@ Two were true, and are fixed as [N8801](bugs/N8801-a-restored-lane-gives-up-what
 | A Kafka record that counted, and that the schema registry can no longer read at a takeover, leaves no ID. A repeat with another schema would count | By reading |
 | A compacted topic with aborted transactions gets gaps after a restart, though no committed record has gone. The cleaner leaves the same hole for both | In a soak |
 | A run of the log agent with 1,000 pods had one verdict more than its violations, with no gap | Once. It was not kept |
+
+## Before 0.5.0: what the last testers left
+
+Seven models tested on real processes, and each found a new bug. Six finds were regressions from the fixes of that day. None of these leads is traced.
+
+| Lead | Seen |
+|---|---|
+| A backtest with `--since` lacked some stored violations of a rule with a look-up, long after its start. It had up to 11 true ones that were not stored. That may be doubt on either side (V25) | In several runs |
+| `can-stop` passes over a wait that names only the node itself, even if that node is still copying the only kept events (`StopCheck.of`) | By reading. It takes gigabytes |
+| A first start of `kafka --id-column` on a partition whose records have all expired may end the command, if records have no times | By reading |
+| An edited copy of a log's line of the last second may count twice, with `--whole-seconds` (`RepeatedLines.noteFirst`) | By reading |
+| Python and Node save a promise before its batch is taken, so an adopted batch may get a needless `clock` gap | By reading |
+| On starved cores, a new copy was "fetching its state" for 40 s, and a twin ended a run 88 s behind | Once each |
+| With twins on 0.4.0 and this release, 89 keys had a false violation beside a suspect. They are taken for 0.4.0's | In two runs |
+
+None of them tried Kafka and OTLP through an upgrade, patterns through either, Debezium, `vouch`, wrong wall clocks, or large parents in rules that store durations.
