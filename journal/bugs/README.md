@@ -973,3 +973,4 @@ read only by its author.
 | [N8809](N8809-a-backtest-reports-a-key-again-after-a-hole.md) | open | a backtest with a hole reports a key that can fail only once a second time |
 | [N8961](N8961-twins-differed-after-a-resumption.md) | fixed | twins were said to differ after a rule was suspended and resumed |
 | [N8810](N8810-a-restore-after-full-disks-doubts-another-lanes-types.md) | open | after a restore, one lane's gap reaches 30 s further back than the oracle allows |
+| [N9100](N9100-a-partly-mended-tile-was-called-mended.md) | fixed | the log called a tile mended when only a part of it was |

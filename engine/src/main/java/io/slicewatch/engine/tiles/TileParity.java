@@ -84,6 +84,7 @@ final class TileParity {
       now.add(read(files, label, now.size, length), length);
     }
     byte[] found = now.finish();
+    int damaged = 0;
     int mended = 0;
     for (int at = 0, checksumAt = Math.min(label.size(), STRIPE_BYTES);
         at < label.size();
@@ -91,21 +92,30 @@ final class TileParity {
       int checksum = Bytes.getInt(stored, checksumAt);
       if (checksum != Bytes.getInt(found, checksumAt)) {
         byte[] bytes = read(files, label, at, Math.min(SECTOR_BYTES, label.size() - at));
+        if (matches(bytes, checksum)) {
+          // Another thread has mended it.
+          continue;
+        }
+        damaged++;
         xorInto(bytes, 0, stored, at % STRIPE_BYTES, bytes.length);
         xorInto(bytes, 0, found, at % STRIPE_BYTES, bytes.length);
-        CRC32C rebuilt = new CRC32C();
-        rebuilt.update(bytes);
-        if ((int) rebuilt.getValue() == checksum
-            && files.write(label.name(), at, bytes, 0, bytes.length)) {
+        if (matches(bytes, checksum) && files.write(label.name(), at, bytes, 0, bytes.length)) {
           mended++;
         }
       }
     }
     if (mended > 0 && files.sync(label.name())) {
+      String part = mended == damaged ? "which is" : "of which only %d KiB is".formatted(mended);
       files.warn(
-          "the disk damaged %d KiB of the file of idle instances %016x.tile, which is now mended"
-              .formatted(mended, label.name()));
+          "the disk damaged %d KiB of the file of idle instances %016x.tile, %s now mended"
+              .formatted(damaged, label.name(), part));
     }
+  }
+
+  private static boolean matches(byte[] sector, int checksum) {
+    CRC32C crc = new CRC32C();
+    crc.update(sector);
+    return (int) crc.getValue() == checksum;
   }
 
   private static byte[] read(TileFiles files, TileFile.Label label, int at, int length) {

@@ -4,16 +4,20 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorRequest.Shuffle.Move;
+import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.node.NodeAgent;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The engine's rows on disk, with their index entries, on a whole cluster. The rules keep a text,
@@ -43,11 +47,7 @@ class ColdRowsTest {
     try (ShardRig rig =
         new ShardRig(RULES, new Shape(4, 4, 2, 2, 1 << 20, Duration.ofSeconds(30)))) {
       Application source = rig.source("auth", "hold", "capture", "close");
-      rig.play(
-          HOLDS,
-          2,
-          i -> source.emit("hold", Map.of("account", "a" + i / 3, "hold", "h" + i, "note", "n")));
-      rig.run(10);
+      hold(rig, source);
       for (Move move : List.of(Move.MOVE_SHARD, Move.SPLIT_SHARD, Move.MERGE_SHARDS)) {
         rig.shuffle(move, 1);
         rig.await(rig::isSettled);
@@ -71,6 +71,42 @@ class ColdRowsTest {
       assertThat(thaws(rig)).isGreaterThan(thawsForParents);
       assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
     }
+  }
+
+  /** Files of pages have no parity, since each copy's own checkpoint and logs hold their rows. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 130})
+  void damageInThePagesOfBothTwinsAtOnceLosesNothing(int idleSeconds) {
+    try (ShardRig rig =
+        new ShardRig(RULES, new Shape(2, 2, 1, 2, 1 << 20, Duration.ofSeconds(30)))) {
+      Application source = rig.source("auth", "hold", "capture", "close");
+      hold(rig, source);
+      rig.run(idleSeconds);
+      for (ShardCopy copy : rig.copies()) {
+        Host host = rig.world.host(copy.node());
+        String pages = "shard/" + copy.id() + "/tiles/.*[13579bdf]\\.tile";
+        // Some of a file's slots are free, so one flip may do no harm.
+        for (int i = 0; i < 200; i++) {
+          assertThat(host.disk().flipBit(path -> path.matches(pages))).isPresent();
+        }
+      }
+
+      rig.play(HOLDS / 3, 1, i -> source.emit("close", Map.of("account", "a" + i)));
+      rig.run(70);
+
+      assertThat(rig.violated("closed", "hold")).hasSize(HOLDS).doesNotHaveDuplicates();
+      assertThat(rig.violated("once", "hold")).hasSize(HOLDS).doesNotHaveDuplicates();
+      assertThat(rig.inconclusive()).isEmpty();
+      assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
+    }
+  }
+
+  private static void hold(ShardRig rig, Application source) {
+    rig.play(
+        HOLDS,
+        2,
+        i -> source.emit("hold", Map.of("account", "a" + i / 3, "hold", "h" + i, "note", "n")));
+    rig.run(10);
   }
 
   private static long thaws(ShardRig rig) {
