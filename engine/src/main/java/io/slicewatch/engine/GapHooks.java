@@ -100,6 +100,9 @@ public interface GapHooks {
    */
   void mayBeLater(RuleVersion rule, long timeNs, long latestNs);
 
+  /** Whether another engine has reported failures from before these rules' start. */
+  boolean arePastsPartlyJudged();
+
   /**
    * Until a time, other orders may give some binding another instance. Tell this even while idle.
    */

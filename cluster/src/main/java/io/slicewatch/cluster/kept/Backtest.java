@@ -55,6 +55,9 @@ public final class Backtest implements Playback.Audience {
     Engine started = Engine.create(program, PositionRange.ALL, sources, judged);
     started.gaps().keepSkewsIn(skews);
     started.gaps().keepPasts();
+    if (engine != null) {
+      started.gaps().notePastsPartlyJudged();
+    }
     started.useSieve();
     started.gaps().onLateNews(lateNews::add);
     engine = started;

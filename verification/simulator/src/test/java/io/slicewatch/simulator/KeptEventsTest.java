@@ -313,18 +313,7 @@ class KeptEventsTest extends ClusterScenario {
   @ParameterizedTest
   @ValueSource(strings = {"kept/", "kept/0-", "kept/1-"})
   void aHoleInBothCopiesIsSkippedAndMakesNoFalseViolation(String lanes) {
-    trade(100);
-    List<String> before = keptPaths();
-    trade(60);
-    List<String> middle =
-        keptPaths().stream()
-            .filter(path -> path.startsWith(lanes) && !before.contains(path))
-            .toList();
-    trade(200);
-    run(5000);
-    for (Host host : cluster.hosts()) {
-      middle.forEach(path -> host.disk().flipBit(path::equals));
-    }
+    tradeWithAHole(lanes);
 
     List<Playback.Stretch> played = backtest(0);
     assertThat(played).hasSizeGreaterThan(1);
@@ -337,6 +326,41 @@ class KeptEventsTest extends ClusterScenario {
         .isSubsetOf(stored)
         .contains("b0", "b350")
         .hasSizeLessThan(stored.size());
+  }
+
+  @Test
+  void norIsAFailureFromBeforeItTakenForOneThatNobodyHasReported() {
+    tried +=
+        """
+        rule once per bill { state fresh { on bill if note == "odd" fail "odd" -> spent } state spent {} }
+        rule always per bill { state any { on bill if note == "odd" fail "odd" } }
+        """;
+    shop.emit("bill", Map.of("bill", "twice", "note", "odd"));
+    tradeWithAHole("kept/");
+    shop.emit("bill", Map.of("bill", "twice", "note", "odd"));
+    run(5000);
+
+    assertThat(backtest(0)).hasSizeGreaterThan(1);
+    assertThat(found)
+        .filteredOn(each -> each.message().equals("odd"))
+        .extracting(each -> each.rule().name() + (each.suspect() ? " suspect" : " violation"))
+        .containsExactlyInAnyOrder(
+            "once violation", "once suspect", "always violation", "always violation");
+  }
+
+  private void tradeWithAHole(String lanes) {
+    trade(100);
+    List<String> before = keptPaths();
+    trade(60);
+    List<String> middle =
+        keptPaths().stream()
+            .filter(path -> path.startsWith(lanes) && !before.contains(path))
+            .toList();
+    trade(200);
+    run(5000);
+    for (Host host : cluster.hosts()) {
+      middle.forEach(path -> host.disk().flipBit(path::equals));
+    }
   }
 
   @Test
