@@ -50,7 +50,7 @@ These had never been run, and were run once, at `5d97c105`.
 | Seed | What it shows | State |
 |---|---|---|
 | 14900000378 | Twins say that they differ, after a rule with windows was suspended and resumed. Their states were equal, and only the sums of their steps were not. The seed passes at `118eb36e` | Fixed since, and in `seeds.csv` |
-| 14900000651 | A false violation in a backtest with a hole | [N8809](bugs/N8809-a-backtest-reports-a-key-again-after-a-hole.md) |
+| 14900000651 | A false violation in a backtest with a hole | [N8809](bugs/N8809-a-backtest-reports-a-key-again-after-a-hole.md), fixed since |
 | 16900000007 | A suspect after a restore, which may be the oracle's mistake | [N8810](bugs/N8810-a-restore-after-full-disks-doubts-another-lanes-types.md) |
 
 The product changed after that commit, and no thousand has followed.

@@ -970,7 +970,8 @@ read only by its author.
 | [N8959](N8959-ranges-left-needless-doubt.md) | partly fixed | the ranges of N8951 made suspects of certain violations |
 | [N8960](N8960-an-overtaking-events-stored-time-was-exact.md) | fixed | a time that an overtaking event had stored was taken as exact |
 | [N8808](N8808-a-window-that-may-have-been-zero-divides.md) | partly fixed | a step that may have divided by an empty window left no doubt |
-| [N8809](N8809-a-backtest-reports-a-key-again-after-a-hole.md) | open | a backtest with a hole reports a key that can fail only once a second time |
+| [N8809](N8809-a-backtest-reports-a-key-again-after-a-hole.md) | fixed | a backtest with a hole reported a key that can fail only once a second time |
 | [N8961](N8961-twins-differed-after-a-resumption.md) | fixed | twins were said to differ after a rule was suspended and resumed |
 | [N8810](N8810-a-restore-after-full-disks-doubts-another-lanes-types.md) | open | after a restore, one lane's gap reaches 30 s further back than the oracle allows |
 | [N9100](N9100-a-partly-mended-tile-was-called-mended.md) | fixed | the log called a tile mended when only a part of it was |
+| [N9110](N9110-an-old-bad-record-was-cut-from-its-gap.md) | fixed | an old record that could not count was cut from its gap |

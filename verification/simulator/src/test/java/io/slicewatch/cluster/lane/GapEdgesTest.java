@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gap that starts behind what has been judged withdraws violations, so none does needlessly. */
@@ -121,6 +122,20 @@ class GapEdgesTest {
 
     assertThat(judgedNs).isPositive();
     assertThat(stretches()).singleElement().matches(gap -> gap.fromNs() > judgedNs);
+  }
+
+  /** The stretches of records that could not be read are joined, and end with the newest. */
+  @ParameterizedTest
+  @CsvSource({"150, true", "50, false"})
+  void unreadRecordsReachBeforeThePromiseIfTheirFirstIsOld(long beforeMs, boolean isOld) {
+    long promiseNs = rig.nowNs();
+    relay(new Posted(RULES), new Post.OwnTimes(50 * MS, promiseNs, false), List.of());
+
+    long fromNs = promiseNs - beforeMs * MS;
+    Post.Loss joined = new Post.Loss(Gap.Reason.MALFORMED, List.of(), fromNs, rig.nowNs());
+    relay(new Posted(RULES), new Post.OwnTimes(50 * MS, promiseNs, false), List.of(joined));
+
+    assertThat(stretches()).singleElement().matches(gap -> (gap.fromNs() == fromNs) == isOld);
   }
 
   private List<Gap> stretches() {
