@@ -101,12 +101,13 @@ Two were true, and are fixed as [N8801](bugs/N8801-a-restored-lane-gives-up-what
 
 ## Before 0.5.0: what the last testers left
 
-Seven models tested on real processes, and each found a new bug. Six finds were regressions from the fixes of that day. None of these leads is traced.
+Eight models tested on real processes, and each found a new bug. Six finds were regressions from the fixes of that day. None of these leads is traced.
 
 | Lead | Seen |
 |---|---|
 | A backtest with `--since` lacked some stored violations of a rule with a look-up, long after its start. It had up to 11 true ones that were not stored. That may be doubt on either side (V25) | In several runs |
 | `can-stop` passes over a wait that names only the node itself, even if that node is still copying the only kept events (`StopCheck.of`) | By reading. It takes gigabytes |
+| In soaks of Kafka with compaction, retention and added partitions, 40 of 139 failures had no verdict. Each had a record in a gap, but so did most of the others, and `sources` counted none as refused | In two runs |
 | A first start of `kafka --id-column` on a partition whose records have all expired may end the command, if records have no times | By reading |
 | An edited copy of a log's line of the last second may count twice, with `--whole-seconds` (`RepeatedLines.noteFirst`) | By reading |
 | Python and Node save a promise before its batch is taken, so an adopted batch may get a needless `clock` gap | By reading |

@@ -176,3 +176,12 @@ A model that wrote none of them read these at 3249a9187.
 | `RuleJudge`, for [S5](bugs/S5-loosened-oracles.md) | Sound, and stricter |
 | `Strain`, for [N8805](bugs/N8805-the-oracle-demanded-a-trim-inside-a-delivery.md) | It demanded nothing of a lane if one delivery spanned its whole backlog. Each lane's trim must now also advance |
 | [N8808](bugs/N8808-a-window-that-may-have-been-zero-divides.md), read later | The product's change is sound. `UnsureWindows.mayDivideByZero` is right for a divisor with no guard, and wider than the engine for one with a guard. Only `IndirectDoubtTest` holds those |
+
+## The last fixes
+
+A model that wrote none of them read these changes to existing tests. It planted no bugs.
+
+| Test | Finding |
+|---|---|
+| The oracle, in [N8807](bugs/N8807-the-oracle-allowed-no-gap-for-a-newcomer-after-a-jump.md) | It allows only a cause that the manual lists, for a source whose own first error is over 1 s. It does not check that the jump could not be outvoted |
+| `OvertakenPostsTest`, `RepairTest`, `CpuPriorityTest`, `LogRightsTest`, `PartitionIdsTest`, the console's three classes, and the clients' `settings.py` | The set-up has changed. The old assertions stand, and three cases are no longer expected to fail |

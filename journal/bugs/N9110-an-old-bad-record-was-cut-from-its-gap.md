@@ -19,3 +19,5 @@ A new partition's promise is about when it was found, which made a record old th
 **Cost.** The time between the last old record and the promise is in the gap too.
 
 **Test.** `GapEdgesTest.unreadRecordsReachBeforeThePromiseIfTheirFirstIsOld`, whose first case failed before. The tester's script passes now. No other tester has tried the fix.
+
+**Left.** The failure is still a violation until that batch comes, and is then withdrawn, since a new partition cannot be waited for before it is found.
