@@ -19,10 +19,14 @@ Asking whether the divisor's range includes 0 was dropped. A guard such as `w !=
 **The oracle** then demanded a violation of another key in that seed, whose window may have been empty too. It tries orders but keeps each event's time, as in [N8410](N8410-the-oracle-ignored-an-overflow-at-a-windows-edge.md).
 It now demands none after a step that divides by a window which, by its own bounds, may be 0. It does not look at guards there.
 
-**Cost.** One more range for each step of a trigger that divides by a window. A rule that guards by one window and divides by another is in doubt for a key once the second may have been 0 while the guard may have held.
+**Cost.** One more range for each step of a trigger that divides by a window.
+
+**A guard by another window.** The first fix put `sales > 0 and round(euros / takings) > 50` in lasting doubt, as a model tester showed on real nodes: ranges do not know that both windows are empty together.
+The overflow now counts only if it happens with the other windows at the low ends of their ranges, and also at the high ends. Five cases of `butNotOneThatAnotherWindowGuards` failed before, and the tester's script passes.
 
 **Left.** These are not tried, so a key that has truly stopped there may still get violations whose own conditions hold. `andOneWhoseDivisorIsWorkedOutFromAWindow` is expected to fail.
 
 - A divisor that is 0 for another value of the window, as in `w - 1`.
 - A `min` or `max` that may be 0, where no event is surely in the window.
 - A product that fits by the stamps, and not at an end of the range.
+- A division that is reached only at one end of another window's range.

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -97,9 +98,24 @@ final class StepRanges {
     return !isOpen && !value.isExact() && value.low() <= 0 && value.high() >= 0;
   }
 
+  /**
+   * Ranges do not know that two windows are empty together, so one that guards the division would
+   * seem not to. The overflow counts only if it happens at both ends of the others' ranges.
+   */
   private boolean overflowsIfZero(int window) {
+    return new StepRanges(plan, step).overflowsIfZero(window, Value::low)
+        && new StepRanges(plan, step).overflowsIfZero(window, Value::high);
+  }
+
+  private boolean overflowsIfZero(int window, ToLongFunction<Value> endOfOthers) {
     for (int index = 0; index < owner.logs.length; index++) {
       assume(index, range(index, true));
+      if (index != window) {
+        for (EventSchema.Field field : plan.windows.get(index).fields()) {
+          fields.computeIfPresent(
+              field.name(), (_, value) -> Value.of(endOfOthers.applyAsLong(value)));
+        }
+      }
     }
     fields.put(plan.windows.get(window).fields().getFirst().name(), Value.of(0));
     for (Transition line : linesThatMayBeTried()) {
