@@ -972,4 +972,5 @@ read only by its author.
 | [N8808](N8808-a-window-that-may-have-been-zero-divides.md) | partly fixed | a step that may have divided by an empty window left no doubt |
 | [N8809](N8809-a-backtest-reports-a-key-again-after-a-hole.md) | open | a backtest with a hole reports a key that can fail only once a second time |
 | [N8961](N8961-twins-differed-after-a-resumption.md) | fixed | twins were said to differ after a rule was suspended and resumed |
+| [N8962](N8962-a-total-meets-two-races.md) | fixed | a total that one race had left in doubt was taken as exact in a race of sums |
 | [N8810](N8810-a-restore-after-full-disks-doubts-another-lanes-types.md) | open | after a restore, one lane's gap reaches 30 s further back than the oracle allows |

@@ -84,16 +84,19 @@ final class FailureJudge {
     }
     Match match = slice.matches.get(index);
     InstanceState met = races.steps().met(races.steps().read(engine, binding));
-    Span tried = races.failures.triedAround(violationId(binding, match));
+    VerdictId violation = violationId(binding, match);
+    Span tried = races.failures.triedAround(violation);
+    Crossing earlier = crossing(engine, races, binding);
     long looks = slice.margins.looks;
-    Margins.Ruling ruling =
-        slice.margins.judge(index, met, crossing(engine, races, binding), tried);
+    Margins.Ruling ruling = slice.margins.judge(index, met, earlier, tried);
     Crossing crossing = ruling.crossing();
     if (crossing != null) {
       races.crossings.put(binding, crossing.toBytes(), crossing.latestNs() + 2 * RACE_NS);
     }
     boolean isUnsure =
         !ruling.stands()
+            || races.failures.otherTotalsOf(violation).stream()
+                .anyMatch(other -> !slice.margins.judge(index, other, earlier, tried).stands())
             || slice.margins.mayMeetOverflow(index, met)
             || readsForgottenState(commutation, match);
     engine.spend(races.rule().index(), slice.margins.looks - looks);

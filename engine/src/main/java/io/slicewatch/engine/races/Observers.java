@@ -6,6 +6,7 @@ import io.slicewatch.engine.races.SliceReplay.Stretch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -112,14 +113,15 @@ final class Observers {
   /**
    * Reports the failures that are suspects, and the times of those that cannot be judged yet.
    *
-   * @param meetingOthers is given those of the rest that {@link SliceReplay#meetingOthers} lists
+   * @param meetingOthers is given those of the rest that {@link SliceReplay#meetingOthers} lists,
+   *     each with the scenarios at its place in the trace, or none if that is inside a group
    * @param overflowing is given the times of the events that overflow in some order
    * @param playedNs every move before this true time has been made
    */
   void judge(
       long playedNs,
       Consumer<SliceEvent> suspects,
-      Consumer<SliceEvent> meetingOthers,
+      BiConsumer<SliceEvent, List<Scenario>> meetingOthers,
       LongConsumer overflowing,
       LongConsumer undecided) {
     int place = 0;
@@ -141,7 +143,10 @@ final class Observers {
         Point before = points.get(lastBefore(observer.event, place));
         if (before.after.offersOthers(
             before.trace, steps.metBy(observer.event), observer.event.span())) {
-          meetingOthers.accept(observer.event);
+          Point last = points.get(place);
+          meetingOthers.accept(
+              observer.event,
+              last.taken == observer.writersBefore ? last.after.scenarios() : List.of());
         }
       }
     }

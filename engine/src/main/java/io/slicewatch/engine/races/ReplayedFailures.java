@@ -6,6 +6,8 @@ import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.gaps.BindingMap;
 import io.slicewatch.wire.Keys;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ final class ReplayedFailures {
   private static final int TRIED = 2;
   private static final int MEETS_OTHERS = 4;
   private static final int MATCHED = 8;
+  private static final int OTHER_TOTALS = 16;
 
   private final BindingMap map;
 
@@ -40,6 +43,24 @@ final class ReplayedFailures {
 
   boolean meetsOthers(VerdictId violation) {
     return !isEmpty() && map.has(key(MEETS_OTHERS, violation));
+  }
+
+  /** See {@link SliceReplay#otherTotals}. */
+  void otherTotals(VerdictId violation, List<InstanceState> met) {
+    ByteWriter out = new ByteWriter(32 * met.size());
+    met.forEach(each -> each.write(out));
+    map.put(key(OTHER_TOTALS, violation), out.toArray(), Long.MAX_VALUE);
+  }
+
+  List<InstanceState> otherTotalsOf(VerdictId violation) {
+    byte[] bytes = isEmpty() ? null : map.get(key(OTHER_TOTALS, violation));
+    List<InstanceState> met = new ArrayList<>();
+    if (bytes != null) {
+      for (ByteReader in = new ByteReader(bytes, 0, bytes.length); in.hasMore(); ) {
+        met.add(InstanceState.read(in));
+      }
+    }
+    return met;
   }
 
   /** See {@link SliceReplay#tried}. */

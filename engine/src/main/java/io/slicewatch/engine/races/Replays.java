@@ -7,6 +7,7 @@ import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.races.SliceReplay.Matched;
+import io.slicewatch.engine.races.SliceReplay.OtherTotals;
 import io.slicewatch.engine.races.SliceReplay.Step;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import io.slicewatch.engine.races.SliceReplay.Tried;
@@ -36,6 +37,7 @@ final class Replays {
       List<Tried> tried,
       List<Matched> matched,
       List<Step> meetingOthers,
+      List<OtherTotals> otherTotals,
       List<Long> settlementsNs,
       long frozenNs,
       long undecidedNs) {}
@@ -230,6 +232,7 @@ final class Replays {
         replay.tried,
         replay.matched,
         replay.meetingOthers,
+        replay.otherTotals,
         replay.settlementsNs,
         replay.frozenNs,
         replay.undecidedNs());
@@ -253,6 +256,8 @@ final class Replays {
       engine.gaps().mayBeLater(races.rule(), timeNs, each.byNs());
     }
     result.meetingOthers.forEach(step -> races.failures.meetingOthers(violationId(binding, step)));
+    result.otherTotals.forEach(
+        each -> races.failures.otherTotals(violationId(binding, each.step()), each.met()));
     races.freeze(binding, result.frozenNs);
     races.settlements.put(binding, result.settlementsNs);
     races.replayed.put(binding, kept.toBytes(), Long.MAX_VALUE);

@@ -44,6 +44,12 @@ final class SliceReplay {
   /** A failure, and the latest true time of the moves from its own until it was judged. */
   record Matched(Step step, long byNs) {}
 
+  /** A failing sum or observer, and the totals that earlier races may have left for it instead. */
+  record OtherTotals(Step step, List<InstanceState> met) {}
+
+  /** A replay takes sums in the trace's order, so {@link Margins} must weigh these too. */
+  final List<OtherTotals> otherTotals = new ArrayList<>();
+
   /** The stretch's failures that are only suspects. */
   final List<Step> suspects = new ArrayList<>();
 
@@ -178,7 +184,10 @@ final class SliceReplay {
     observers.judge(
         Math.min(nextDueNs(), writers.floorNs(next)),
         event -> suspect(new Step(event.timeNs(), event)),
-        event -> noteMeeting(new Step(event.timeNs(), event)),
+        (event, before) -> {
+          noteMeeting(new Step(event.timeNs(), event));
+          noteTotals(event, before);
+        },
         timeNs -> frozenNs = Math.min(frozenNs, timeNs),
         this::undecided);
     return true;
@@ -206,6 +215,26 @@ final class SliceReplay {
       if (findsSettlements && meetsOthers(event)) {
         undecided(event.timeNs());
       }
+    }
+  }
+
+  private void noteTotals(SliceEvent event, List<Scenario> before) {
+    Commutation commutation = steps.commutation;
+    int trigger = event.trigger();
+    if (before.size() < 2
+        || !stretch.holds(event.timeNs())
+        || !commutation.testsVariables(trigger)) {
+      return;
+    }
+    List<InstanceState> met =
+        before.stream()
+            .map(steps::met)
+            .filter(each -> each.isLive() && each.variables() != null)
+            .filter(
+                each -> commutation.isObserver(trigger) || commutation.isSum(trigger, each.state()))
+            .toList();
+    if (!met.isEmpty()) {
+      otherTotals.add(new OtherTotals(new Step(event.timeNs(), event), met));
     }
   }
 
@@ -275,12 +304,16 @@ final class SliceReplay {
     }
     hasRaced = true;
     List<Boolean> metOthers = group.stream().map(this::meetsOthers).toList();
+    List<Scenario> before = doubtOrTrace().scenarios();
     Outcome outcome = tryOrders(group, span);
     for (int i = 0; i < group.size(); i++) {
       SliceEvent event = group.get(i);
       boolean fails = takeInTrace(event);
       if (metOthers.get(i) && (fails || event.isLost())) {
         noteMeeting(new Step(event.timeNs(), event));
+      }
+      if (i == 0 && fails && metOthers.getFirst()) {
+        noteTotals(event, before);
       }
       if (fails && stretch.holds(event.timeNs()) && outcome.isTried()) {
         Span times = new Span(first.timeNs(), group.getLast().timeNs());
