@@ -22,7 +22,7 @@ It now demands none after a step that divides by a window which, by its own boun
 **Cost.** One more range for each step of a trigger that divides by a window.
 
 **A guard by another window.** The first fix put `sales > 0 and round(euros / takings) > 50` in lasting doubt, as a model tester showed on real nodes: ranges do not know that both windows are empty together.
-The overflow now counts only if it happens with the other windows at the low ends of their ranges, and also at the high ends. Five cases of `butNotOneThatAnotherWindowGuards` failed before, and the tester's script passes.
+The overflow now counts only if it happens with the other windows at the low ends of their ranges, and also at the high ends. Five cases of `GuardedDivisionsTest` failed before, and the tester's script passes.
 
 **Left.** These are not tried, so a key that has truly stopped there may still get violations whose own conditions hold. `andOneWhoseDivisorIsWorkedOutFromAWindow` is expected to fail.
 
