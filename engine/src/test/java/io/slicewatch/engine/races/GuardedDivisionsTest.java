@@ -9,12 +9,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A step divides by a window just as the only event leaves it. */
 final class GuardedDivisionsTest extends StampedScenarios {
-  private static final String RULE =
-      """
-      event a(k: key, n: int) event b(k: key, n: int) event c(k: key)
-      rule r per k { %s state s { %s fail "y" on c fail "x" } }
-      """;
-
   /** All the windows but {@code longer} may be empty, and then together. */
   @ParameterizedTest
   @CsvSource(
@@ -40,10 +34,16 @@ final class GuardedDivisionsTest extends StampedScenarios {
                 "least = min(a.n) in any 1s",
                 "most = max(a.n) in any 1s",
                 "longer = count(a) in any 5s")
-            .filter(window -> lines.matches(".*\\b" + window.split(" ")[0] + "\\b.*"))
+            .filter(window ->
+                lines.matches(".*\\b" + window.substring(0, window.indexOf(' ')) + "\\b.*"))
             .map(window -> "window " + window)
             .collect(Collectors.joining(" "));
-    String rule = RULE.formatted(windows, lines);
+    String rule =
+        """
+        event a(k: key, n: int) event b(k: key, n: int) event c(k: key)
+        rule r per k { %s state s { %s fail "y" on c fail "x" } }
+        """
+            .formatted(windows, lines);
 
     assertThat(failures(rule)).containsExactly(verdict + " 20000");
     assertTwinsAgree(rule);
