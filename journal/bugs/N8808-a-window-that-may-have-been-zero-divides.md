@@ -30,3 +30,5 @@ The overflow now counts only if it happens with the other windows at the low end
 - A `min` or `max` that may be 0, where no event is surely in the window.
 - A product that fits by the stamps, and not at an end of the range.
 - A division that is reached only at one end of another window's range.
+
+An attempt at the first and third also tried the range's ends, and found a divisor's root by bisection. It passed the known bug's test and 100 seeds. It was dropped, since a sum's range holds values that no order gives, and each such root would be a lasting doubt.
