@@ -185,3 +185,4 @@ A model that wrote none of them read these changes to existing tests. It planted
 |---|---|
 | The oracle, in [N8807](bugs/N8807-the-oracle-allowed-no-gap-for-a-newcomer-after-a-jump.md) | It allows only a cause that the manual lists, for a source whose own first error is over 1 s. It does not check that the jump could not be outvoted |
 | `OvertakenPostsTest`, `RepairTest`, `CpuPriorityTest`, `LogRightsTest`, `PartitionIdsTest`, the console's three classes, and the clients' `settings.py` | The set-up has changed. The old assertions stand, and three cases are no longer expected to fail |
+| `MeasuredTimesTest.theErrorsOfASumOfDurationsAddUp`, which is new | **Loosened after it failed.** Its certain case went from 310 to 340 ms, when stored bounds came to be rounded up. The old case is now a needless suspect, which belongs to [N8959](bugs/N8959-ranges-left-needless-doubt.md) |
