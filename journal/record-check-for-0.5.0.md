@@ -7,7 +7,7 @@ Two models that had written none of the fixes recorded what clients sent and got
 | What failed | Seen | State |
 |---|---|---|
 | A node's pause counted twice in a stated wait, and true violations were withdrawn | In a run with power cuts, and in two of two by a script | Open, as [N8904](bugs/N8904-a-pause-counts-twice-in-a-stated-wait.md) |
-| After 55 s of outages, posts got 429 for 4 s, with checking only 75 s behind | Once | Lanes take the older events of emitters first, as 0.4.0 does. The manual now says so, which is a weaker promise and no fix |
+| After 55 s of outages, posts got 429 for 4 s, with checking only 75 s behind | Twice | Open, as [N9111](bugs/N9111-posts-are-refused-while-older-events-are-taken.md) |
 | Twins said that they differ | Once, and by a script | Fixed, as [N8961](bugs/N8961-twins-differed-after-a-resumption.md). That seed and the script then passed once each |
 | A twin trailed by over 45 s for too long | Twice | Once the checker had added up three twins' trails. The other is untraced, and may be that or [N8852](bugs/N8852-a-resting-twin-forgets-what-its-events-cost.md) |
 | A race at a deadline was called needless | Twice | The checker left out the deadline's own bound |
@@ -15,6 +15,7 @@ Two models that had written none of the fixes recorded what clients sent and got
 | In rolls from 0.4.0, pages of instances and the order of endings | Three runs | They match 0.4.0's N6058 and N7602 |
 
 The first model ran the 16 scenarios for backlogs, chaos, failovers and feeds at `118eb36e` and `3249a918`, and 12 passed. The second made 22 runs of 17 scenarios from `200d5d5d` to `abf1efd8`: 15 passed, 4 failed, and 3 could not start, for mistakes in their set-up.
+At `58cb3708`, the backlogs with a kill, a pause, restarts and stragglers passed on new seeds, and the one with random faults failed on N9111 alone.
 
 ## Changes to the checker
 

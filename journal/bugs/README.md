@@ -976,3 +976,4 @@ read only by its author.
 | [N8810](N8810-a-restore-after-full-disks-doubts-another-lanes-types.md) | open | after a restore, one lane's gap reaches 30 s further back than the oracle allows |
 | [N9100](N9100-a-partly-mended-tile-was-called-mended.md) | fixed | the log called a tile mended when only a part of it was |
 | [N9110](N9110-an-old-bad-record-was-cut-from-its-gap.md) | fixed | an old record that could not count was cut from its gap |
+| [N9111](N9111-posts-are-refused-while-older-events-are-taken.md) | open | posts get 429 after an outage, long before the backlog is full |
