@@ -15,7 +15,7 @@ Two models that had written none of the fixes recorded what clients sent and got
 | In rolls from 0.4.0, pages of instances and the order of endings | Three runs | They match 0.4.0's N6058 and N7602 |
 
 The first model ran the 16 scenarios for backlogs, chaos, failovers and feeds at `118eb36e` and `3249a918`, and 12 passed. The second made 22 runs of 17 scenarios from `200d5d5d` to `abf1efd8`: 15 passed, 4 failed, and 3 could not start, for mistakes in their set-up.
-At `58cb3708`, the backlogs with a kill, a pause, restarts and stragglers passed on new seeds, and the one with random faults failed on N9111 alone.
+At `58cb3708`, the run with power cuts and the backlogs with a kill, a pause, restarts and stragglers passed on new seeds. The backlog with random faults failed on N9111 alone.
 
 ## Changes to the checker
 

@@ -10,4 +10,4 @@ State: open
 
 **No fix was tried,** for want of time. The manual now says that this happens, which is no fix. Posts could pass the horizon up to some size, but shards would then hold them in memory until the emitters had caught up.
 
-**Test.** None in the project.
+**Test.** `AdmissionTest.aNewPostIsLetInMeanwhile` shows the horizon, and is expected to fail.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.wire.Reply;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -90,6 +91,17 @@ class AdmissionTest implements Log {
     }
 
     assertThat(admission.horizonNs() - fromNs).isCloseTo(takenSeconds * SECOND, within(4 * SECOND));
+  }
+
+  /** A post is refused if it is beyond the horizon, though the backlog has nine minutes of room. */
+  @Test
+  @KnownBug("N9111")
+  void aNewPostIsLetInMeanwhile() {
+    tick(30, true);
+    nowNs += 55 * SECOND;
+    tick(10, false);
+
+    assertThat(admission.horizonNs()).isGreaterThanOrEqualTo(nowNs);
   }
 
   /** It has heard no voter for as long as it was stopped. */
