@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.log.Log;
-import io.slicewatch.wire.Reply;
 import io.slicewatch.testing.KnownBug;
+import io.slicewatch.wire.Reply;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
