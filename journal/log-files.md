@@ -90,6 +90,10 @@ After 15 s of warm-up and 20 s at the rate, it pauses the agent three times for 
 | `c308c369`: reads the next batch while one is in flight | 200,000 | 0.44 and 0.59 s | 267, 273, 281 | 599,000 |
 | `68e0b94c`: one batch at a time again | 200,000 | 0.41 and 0.56 s | 258, 291, 289 | 655,000 |
 | `c308c369`, while the host withheld 68 CPU-seconds | 300,000 | 4.3 and 6.2 s: it fell behind | 184, 186, 227 | 478,000 |
+| `03fe18eb`: files are told apart by proof | 200,000 | 0.42 and 0.57 s | 251, 279, 286 | 552,000 |
+| The same | 200,000 | 0.43 and 0.60 s | 212, 217, 225 | 558,000 |
+
+The host withheld 1 CPU-second from each run of `03fe18eb`, and the writer reached 197,000 lines/s. A third run was left out for lack of time. A line took 18% more of the agent's CPU than at `68e0b94c`, which ran on another machine.
 
 Reading ahead was meant to raise the rate of a backlog. It showed no gain, and was removed. The agent's core is under half used at that rate, so the limit is elsewhere. It has not been profiled.
 With the three nodes on two busy cores, backlogs went at 90,000 to 162,000 lines/s.
