@@ -17,6 +17,16 @@ Two models that had written none of the fixes recorded what clients sent and got
 The first model ran the 16 scenarios for backlogs, chaos, failovers and feeds at `118eb36e` and `3249a918`, and 12 passed. The second made 22 runs of 17 scenarios from `200d5d5d` to `abf1efd8`: 15 passed, 4 failed, and 3 could not start, for mistakes in their set-up.
 At `58cb3708`, the run with power cuts and the backlogs with a kill, a pause, restarts and stragglers passed on new seeds. The backlog with random faults failed on N9111 alone.
 
+## After the last fixes
+
+At `01c4eccf`, 16 scenarios ran once each on new seeds, eight at a time, with the second model's checker. One who had written a fix started them. 13 passed, and none had a false or lost verdict, or a wrong total.
+
+| Scenario, seed | What failed | Cause |
+|---|---|---|
+| A backlog with a turnover of nodes, 911577859 | A node stopped by itself. The lists of verdicts with and without endings then differed | [N9112](bugs/N9112-a-small-node-ran-out-of-heap-in-a-turnover.md). The lists are not traced |
+| Random faults on three nodes, 669822401 | 27 true violations were withdrawn, by a gap that began 9.4 s before a pause of 10 s | It fits N8904 |
+| Random faults with a crowd, 456176937 | One certain failure was a `window:` suspect | Not traced |
+
 ## Changes to the checker
 
 The second model read those of the first, and a third read the second's. All 12 faults that were planted in a record still fail it.

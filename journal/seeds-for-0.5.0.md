@@ -53,4 +53,10 @@ These had never been run, and were run once, at `5d97c105`.
 | 14900000651 | A false violation in a backtest with a hole | [N8809](bugs/N8809-a-backtest-reports-a-key-again-after-a-hole.md), fixed since |
 | 16900000007 | A suspect after a restore, which may be the oracle's mistake | [N8810](bugs/N8810-a-restore-after-full-disks-doubts-another-lanes-types.md) |
 
-The product changed after that commit, and no thousand has followed.
+The product changed after that commit.
+
+## After the last fixes
+
+A thousand more that had never been run were run at `746b656d`, whose product is that of `01c4eccf`: 750 from 14950000000, 230 from 15950000000, and 20 strained ones from 16950000000. None broke an invariant of the product, but they did not pass in one go.
+With five strained seeds at once in 7 GiB, the simulator itself ran out of heap while it copied fake disks, and reported 16950000015 as a crash. That seed, and the six that had not ended, passed one at a time with 12 GiB.
+The open bugs that earlier seeds found did not occur in these.

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-**Found by** reading. No node has been seen to die of it since [N2901](N2901-small-nodes-that-fall-behind.md) was fixed.
+**Found by** reading. Since [N2901](N2901-small-nodes-that-fall-behind.md) was fixed, one node of an ordinary size has run out of heap, [perhaps of this](N9112-a-small-node-ran-out-of-heap-in-a-turnover.md).
 
 **Cause.** Each queue has a bound of its own. In 64ths of the heap:
 

@@ -977,3 +977,4 @@ read only by its author.
 | [N9100](N9100-a-partly-mended-tile-was-called-mended.md) | fixed | the log called a tile mended when only a part of it was |
 | [N9110](N9110-an-old-bad-record-was-cut-from-its-gap.md) | fixed | an old record that could not count was cut from its gap |
 | [N9111](N9111-posts-are-refused-while-older-events-are-taken.md) | open | posts get 429 after an outage, long before the backlog is full |
+| [N9112](N9112-a-small-node-ran-out-of-heap-in-a-turnover.md) | open | a small node ran out of heap when it took over a lost node's work in a backlog |
